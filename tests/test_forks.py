@@ -21,10 +21,10 @@ def with_all_stopped(nodes, act):
         node.start()
 
 
-def rule(cluster):
+def rule(cluster, declared=("--order", "after")):
     cluster.wait_for_state("s01", "forked")
-    words = ("source", "new-lineage", "s01", "--reason", "restored", *cluster.office[0].target)
-    wait_until(lambda: weir(*words), "a ruling")
+    words = ("source", "new-lineage", "s01", "--reason", "restored", *declared)
+    wait_until(lambda: weir(*words, *cluster.office[0].target), "a ruling")
 
 
 def test_a_mark_of_another_history_is_refused(cluster, tmp_path):
@@ -122,7 +122,7 @@ def test_a_restored_plants_slow_clock_withholds_complete_through(cluster, tmp_pa
     for node in plant.nodes:
         node.restore(tmp_path / node.name)
         node.start(env=clocks.environment(node))
-    rule(cluster)
+    rule(cluster, ("--order", "after", "--accept", "late-files"))
     wait_until(lambda: cluster.chain()["breaks"], "the break")
     cluster.wait_current(plant)
 
@@ -184,7 +184,7 @@ def break_with_a_longer_new_era(cluster, released):
     cluster.wait_current(plant)
     with_all_stopped(plant.nodes, lambda node: node.wipe())
     plant.write("m value=2 2")
-    rule(cluster)
+    rule(cluster, declared=())
     cluster.wait_for_rows(VALUES, [[1], [2]])
     old_end = cluster.chain()["breaks"][0]["ended_at"]
     while at_most(plant, old_end):

@@ -97,7 +97,16 @@ def follow_the_advice(cluster):
             resent.add(code)
 
     def rule(*accept):
-        words = ("source", "new-lineage", "s01", "--reason", "restored", *accept)
+        words = (
+            "source",
+            "new-lineage",
+            "s01",
+            "--order",
+            "after",
+            "--reason",
+            "restored",
+            *accept,
+        )
         return weir(*words, *cluster.office[0].target, check=False).stderr
 
     def step():

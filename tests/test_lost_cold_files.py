@@ -22,7 +22,7 @@ def test_a_range_whose_cold_object_is_lost_can_be_given_up(start_cluster, tmp_pa
         return "missing from the cold store" in node.post("/sql", OLD).text
 
     def give_up(*words):
-        ruling = ("source", "new-lineage", "s01", "--reason", "lost")
+        ruling = ("source", "new-lineage", "s01", "--order", "after", "--reason", "lost")
         return weir(*ruling, *words, *node.target, check=False)
 
     wait_until(lose_the_objects, "the loss")

@@ -150,7 +150,7 @@ def test_a_rebuilt_plant_forks_its_chain_until_a_new_lineage(cluster):
     assert cluster.sql("SELECT 1 FROM samples")["sources"]["s01"]["state"] == "forked"
 
     def ruled():
-        arguments = ("source", "new-lineage", "s01", "--reason", "new disks")
+        arguments = ("source", "new-lineage", "s01", "--order", "after", "--reason", "new disks")
         return command(cluster, *arguments, check=False).returncode == 0
 
     wait_until(ruled, "a new lineage")
@@ -197,7 +197,7 @@ def test_a_restored_plant_undoes_no_correction_or_deletion(cluster, tmp_path):
         plant.write(f"m,id=then value={value} {value}")
         expected.append(value)
         cluster.wait_for_state("s01", "forked")
-        ruling = ("source", "new-lineage", "s01", "--reason", "restored")
+        ruling = ("source", "new-lineage", "s01", "--order", "after", "--reason", "restored")
         wait_until(lambda r=ruling: command(cluster, *r, check=False).returncode == 0, "a ruling")
         wait_until(lambda v=value: v in values(cluster), "the new history")
         assert shown("value FROM samples") == expected

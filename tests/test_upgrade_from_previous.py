@@ -156,6 +156,6 @@ def test_plant_and_office_can_be_rolled_back(start_cluster, tmp_path):
     upgrade(plant.nodes, PREVIOUS.program)
     plant.write("m value=4 4")
     cluster.wait_for_state("s01", "forked")
-    ruling = ("source", "new-lineage", "s01", "--reason", "rolled back", *cluster.office[0].target)
-    wait_until(lambda: weir(*ruling), "a new lineage")
+    ruling = ("source", "new-lineage", "s01", "--order", "after", "--reason", "rolled back")
+    wait_until(lambda: weir(*ruling, *cluster.office[0].target), "a new lineage")
     cluster.wait_for_rows(query, [[1], [2], [3], [4]])

@@ -42,6 +42,16 @@ class Request {
         "The history to keep, as a refusal has named it; by default, the one heard first");
     return *this;
   }
+  Request& order() {
+    texts_["order"] = arguments_.option<std::string>(
+        "--order", "At a fork, when the other history was written: after, beside or before");
+    texts_["until"] = arguments_.option<std::string>(
+        "--until", "With --order beside, when the old plant had stopped; by default, just now");
+    texts_["follow"] = arguments_.option<std::string>(
+        "--follow",
+        "The history to go on with, as a refusal has named it; by default, the one heard last");
+    return *this;
+  }
   Request& only() {
     texts_["only"] = arguments_.option<std::string>(
         "--only", "The last positions of the runs to take, with commas between; by default, all");
@@ -124,7 +134,7 @@ const Command kRetireKey("source retire-key",
 const Command kNewLineage("source new-lineage",
                           "Go on with a forked chain's new history, or past a lost range",
                           [](Arguments& arguments) {
-                            return Request(arguments).source().reason().accept().post(
+                            return Request(arguments).source().reason().order().accept().post(
                                 "new-lineage");
                           });
 

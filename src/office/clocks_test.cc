@@ -414,7 +414,9 @@ TEST(CompleteThrough, AClockThatWasFastBeforeARulingVouchesForNothingAfterIt) {
   world.run_for(10s);
   world.start_plant("s01");
   ASSERT_TRUE(world.reaches(ChainState::forked));
-  ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  std::map<std::string, std::string> ruling = kRuling;
+  ruling["accept"] = "late-files";
+  ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", ruling).ok(); }));
   ASSERT_TRUE(world.catches_up());
   world.link().loss = 1;
   world.run_for(1s);

@@ -1,8 +1,7 @@
 // An office that is fed from a cache must end up like one that has heard all as it came, also when
 // the plant has been restored or rebuilt.
-#include <gtest/gtest-spi.h>
-
 #include "office/test_gateway.h"
+#include "store/test_chain.h"
 
 namespace weir::office {
 namespace {
@@ -60,18 +59,42 @@ class TwoHistoriesInACache : public ThroughAGatewayWithoutATail {
   Position old_end_;
 };
 
-TEST_F(TwoHistoriesInACache, KnownBugARestoredOfficeCannotRepeatTwoRulings) {
+TEST_F(TwoHistoriesInACache, ARestoredOfficeRepeatsTwoRulingsInTheOrderThatItIsGiven) {
   back_up_office();
   for (int ruling = 0; ruling < 2; ++ruling) {
     restore_plant();
     ASSERT_TRUE(world_.eventually([&] { return world_.run("new-lineage", kRuling).ok(); }));
     ASSERT_TRUE(world_.catches_up());
   }
+  world_.plant().idle = true;
+  ASSERT_TRUE(world_.catches_up());
+  const auto values = [&] {
+    std::map<std::pair<std::string, int64_t>, uint64_t> found;
+    for (const auto& [sample, write] : test_store::table_of(world_.read().value().snapshot))
+      found[sample] = write.bits;
+    return found;
+  };
+  const auto before = values();
   restore_office();
   ASSERT_TRUE(world_.reaches(ChainState::forked));
   world_.run_for(20s);
-  const Status ruled = world_.run("new-lineage", kRuling).status();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ruled, ok()), "third-history");
+
+  constexpr std::string_view kAdvice = "add --follow ";
+  const std::string refusal = message_of(world_.run("new-lineage", kRuling).status());
+  ASSERT_THAT(refusal, testing::HasSubstr(kAdvice));
+  const size_t name = refusal.find(kAdvice) + kAdvice.size();
+  std::map<std::string, std::string> middle = kRuling;
+  middle["follow"] = refusal.substr(name, refusal.find('.', name) - name);
+  middle["accept"] = "third-history";  // the running plant's, until the next ruling
+  ASSERT_EQ(world_.run("new-lineage", middle).status(), ok());
+  world_.run_for(5s);
+  ASSERT_TRUE(world_.reaches(ChainState::forked));
+  ASSERT_TRUE(world_.eventually([&] { return world_.run("new-lineage", kRuling).ok(); }))
+      << world_.run("new-lineage", kRuling).status();
+  ASSERT_TRUE(world_.catches_up());
+  EXPECT_EQ(values(), before);
+  world_.run_for(15s);
+  EXPECT_THAT(world_.alarm_codes(), testing::IsEmpty());
 }
 
 TEST_F(TwoHistoriesInACache, AnOfficeThatWasAwayTakesTheEarlierForTheOld) {

@@ -195,11 +195,12 @@ void mount_office(Host& host, Office& office) {
   host.http().route("GET", "/status", Role::read_in_scope, bound(status));
   gateway::mount_uploads(host.http(), runtime, std::bind_front(&Office::take, &office));
   gateway::mount_door(host.http(), runtime, office.door_server());
-  host.http().route("POST", std::string(kCommandPath) + "*", Role::admin,
-                    taking({.texts = {"source", "key", "lands_on", "reason", "accept", "keep",
-                                      "only", "node", "old", "peer_url", "http"},
-                            .flags = {"force"}},
-                           std::bind_front(command, std::ref(host), std::ref(office))));
+  host.http().route(
+      "POST", std::string(kCommandPath) + "*", Role::admin,
+      taking({.texts = {"source", "key", "lands_on", "reason", "accept", "keep", "order", "until",
+                        "follow", "only", "node", "old", "peer_url", "http"},
+              .flags = {"force"}},
+             std::bind_front(command, std::ref(host), std::ref(office))));
   host.http().route("POST", kOverridePath, Role::admin,
                     taking({.texts = {"source"}}, bound(override_gate)));
   host.http().route(

@@ -12,9 +12,10 @@ inline constexpr Budget kSmallBudget{.outage = 20s, .catch_up = 4s};
 // For a test that needs a gap to last. By default, the repeats go on for several budgets.
 inline constexpr Budget kWithoutATail{.outage = 20s, .catch_up = 4s, .outages = 1};
 
-// The arguments of new-lineage or dismiss-fork.
-inline const std::map<std::string, std::string> kRuling = {{"source", "s01"},
-                                                           {"reason", "checked"}};
+// The arguments of new-lineage or dismiss-fork. Most tests stop one plant before they start
+// another.
+inline const std::map<std::string, std::string> kRuling = {
+    {"source", "s01"}, {"reason", "checked"}, {"order", "after"}};
 
 class World {
  public:

@@ -94,6 +94,7 @@ class Chain {
   void answer_alarms(const office::ChainView& chain);
   void fill_gap(const std::string& code);
   bool is_last_resort(const std::string& risks, const office::ChainReport& report);
+  std::map<std::string, std::string> declared_order() const;
   void rule(const office::ChainReport& report);
   Status order(const office::OfficeCommand& command);
 

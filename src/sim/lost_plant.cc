@@ -27,6 +27,7 @@ void Chain::calm_down_and_lose_plant() {
 std::optional<std::string> Chain::rule_at_any_risk() {
   constexpr std::string_view kAdvice = "use --accept ";
   office::OfficeCommand command{"new-lineage", {{"source", source_}, {"reason", "it is lost"}}};
+  command.arguments.merge(declared_order());
   std::string& accepted = command.arguments["accept"];
   Status outcome = order(command);
   const std::string refusal = message_of(outcome);

@@ -46,6 +46,15 @@ bool Chain::is_last_resort(const std::string& risks, const office::ChainReport& 
          std::ranges::any_of(report.alarms, is_full);
 }
 
+// The operator knows whether two plants ran side by side, and when the old one was last used. Only
+// a right clock can say that time.
+std::map<std::string, std::string> Chain::declared_order() const {
+  if (fate_ != Fate::cloned && fate_ != Fate::supplanted) return {{"order", "after"}};
+  if (!shown_.has_right_clocks()) return {{"order", "beside"}};
+  const Duration stopped_by = plants_.front()->ledger().last_request_at() + kRequestLife;
+  return {{"order", "beside"}, {"until", format_wall(fake::kWallOriginNs + stopped_by.count())}};
+}
+
 // The operator tries what a refusal advises, and then accepts just the risks that it names, of
 // those that a second history can cause. A refusal for any other must end by itself.
 void Chain::rule(const office::ChainReport& report) {
@@ -72,6 +81,7 @@ void Chain::rule(const office::ChainReport& report) {
     return run_.run_for(kOperatorPatience);
   } else if (report.successor && !report.successor->contested) {
     command.verb = "new-lineage";
+    command.arguments.merge(declared_order());
     std::vector<std::string_view> taken{"old-gap", "needless-loss", "lost-start"};
     if (fate_ == Fate::resumed || is_last_resort(risks, report))
       taken.emplace_back("third-history");

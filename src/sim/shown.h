@@ -28,6 +28,7 @@ class Shown {
 
   // Whether an admitted read has everything of `plant`, a read of the newest plant.
   bool has_all_of(const View& view, const View& plant) const;
+  bool has_right_clocks() const;
 
  private:
   struct Lineage {
@@ -37,7 +38,6 @@ class Shown {
 
   Status begin_lineage(const Snapshot& snapshot, const ShownBreak& shown);
   Overlap overlap_with(const View& base) const;
-  bool has_right_clocks() const;
   Status record(const View& view);
   Status judge(const View& view, const Substation& plant) const;
   // With a rival, either history will do, but the office must keep to one.

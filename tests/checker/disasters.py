@@ -75,5 +75,5 @@ def follow_new_lineage(source: str, office: Desk, chance: random.Random) -> None
 
     wait_until(forked, f"fork of {source}", office.patience_s)
     time.sleep(TELEPHONE_S)
-    words = ["source", "new-lineage", source, "--reason", "restored"]
+    words = ["source", "new-lineage", source, "--order", "after", "--reason", "restored"]
     office.insist("new-lineage", words, chance, done="is neither halted nor forked")

@@ -17,4 +17,4 @@ Putting such a rival into the seam instead was rejected. A reverted plant would 
 
 **Cost.** A ruling on such a rival waits until that has kept pace for 2 s, or has been silent for 30 s. A plant with a slow clock needs `--accept late-files` if it had been stopped for over 5 s since its backup, or was rebuilt.
 
-**Test.** `order_of_histories_test.cc`, which also keeps the open case in view.
+**Since then** [the operator declares the order](../../declared-order.md), and these rules are gone. `order_of_histories_test.cc` keeps their cases.

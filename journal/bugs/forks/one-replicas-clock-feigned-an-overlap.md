@@ -10,4 +10,4 @@
 At first a replica whose own clock had been set back gave a false proof, which hid an overlap behind a slow diode. An independent test of the fix found that. The proof now counts only if the new plant's files come when their stamps say.
 If all three have restarted, nothing is left that tells the jump from a real overlap, and `conflicts` lists the writes that lose.
 
-**Tests.** `SuccessorAmong.OneReplicasClockNeitherFeignsAnOverlapNorHidesOne` and `OrderOfHistories.OneReplicaThatSawTheOldClockJumpIsEnough` with `OneWhoseOwnClockWentBackIsNot`.
+**Since then** [the operator declares the order](../../declared-order.md), and the vote is gone. `OrderOfHistories.NorDoesAReplicasClockHideOne` keeps the case.

@@ -73,23 +73,6 @@ std::optional<Successor> successor_among(const std::vector<const ReplicaReport*>
     return std::tuple(one->old ? one->old->head.position : Position{}, !one->old_gaps,
                       one->facts.shared_through, one->retired_epochs.size());
   });
-  // Each judges by its own clock whether the two plants ran side by side, and one may have stepped.
-  std::vector<const Successor*> doubters = alike;
-  std::erase_if(doubters, [&](const Successor* one) {
-    return !one->facts.seam || !best.facts.seam ||
-           one->facts.seam->is_exact == best.facts.seam->is_exact ||
-           one->facts.shared_through != best.facts.shared_through;
-  });
-  if (2 * doubters.size() > alike.size()) best.facts.seam = doubters.front()->facts.seam;
-  // That is a proof, which the others may have missed by a restart.
-  const auto old_end = [](const Successor& one) {
-    return one.old.value_or(Descent()).head.landmark();
-  };
-  const auto witness = std::ranges::find_if(alike, [&](const Successor* one) {
-    return one->saw_a_fast_clock && old_end(*one) == old_end(best) &&
-           one->facts.shared_through == best.facts.shared_through;
-  });
-  if (witness != alike.end()) best.facts.seam = (*witness)->facts.seam;
   best.contested |= best.rival && alike.size() < count && !best.silent_for;
   for (const Successor* other : alike) {
     best.contested |= other->contested;

@@ -163,12 +163,8 @@ struct Successor {
   std::optional<LineageBreak> past_gap;
   // The plant positions of received spans that neither history is proved to have.
   std::optional<Range> left_out;
-  // The rival had ended before its files came, so the chain follows the new history already.
-  bool came_late = false;
-  // The rival seems to run with a slow clock, but late files that keep their pace would look alike.
+  // The rival's newest file is stamped before the old history's last write.
   bool may_be_late = false;
-  // This replica knew of the old history's last write before the time that is stamped on it.
-  bool saw_a_fast_clock = false;
 };
 
 // A chain as one replica sees it.
@@ -255,8 +251,9 @@ struct ReplicaReport {
   bool lacks_copies = false;
   std::set<NodeName>
       copied_from;  // in a move, and of old copies: the nodes of which it has all that
-  std::vector<Admission> admissible;  // of `left_out`, once it has been read
-  bool pool_is_full = false;          // so it copies no more from its peers
+  std::vector<Admission> admissible;          // of `left_out`, once it has been read
+  bool pool_is_full = false;                  // so it copies no more from its peers
+  std::vector<Successor> further_successors;  // while forked, as ForkWatch gives them
 
   bool keeps_unshown() const {
     return pool_digest != 0 || !holdings.held.empty() || holdings.era < holdings.breaks;

@@ -1,11 +1,12 @@
 #include "office/control/rulings.h"
 
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
 
 #include "office/cluster/requests.h"
+#include "office/control/declared_order.h"
+#include "office/control/history_names.h"
 #include "office/lineage/earlier_gap.h"
 #include "office/lineage/risks.h"
 
@@ -19,9 +20,7 @@ std::string argument(const OfficeCommand& command, const std::string& name) {
   return found == command.arguments.end() ? "" : found->second;
 }
 
-std::string name_of(const Choice& choice) {
-  return fmt::format("{:016x}@{}", newest_epoch(choice.path.head), choice.path.head.head.position);
-}
+std::string name_of(const Choice& choice) { return name_of_history(choice.path.head); }
 
 bool sets_aside(const Choice& choice, const Descent& history) {
   return choice.path.set_aside.contains({newest_epoch(history), history.head.landmark()});
@@ -32,22 +31,12 @@ bool differ(const Choice& one, const Choice& other) {
          sets_aside(other, one.path.head);
 }
 
-// A history that is still being sent has moved on since a refusal named it.
 const Choice* choice_named(const std::string& name, const std::vector<const Choice*>& choices) {
-  const std::pair<std::string, std::string> parts = absl::StrSplit(name, '@');
-  uint64_t epoch = 0;
-  Position position;
-  if (!absl::SimpleHexAtoi(parts.first, &epoch) ||
-      !absl::SimpleAtoi(parts.second, &position.value)) {
-    return nullptr;
-  }
-  const Choice* found = nullptr;
-  for (const Choice* choice : choices) {
-    const Descent& history = choice->path.head;
-    if (newest_epoch(history) != epoch || history.head.position < position) continue;
-    if (found == nullptr || history.head.position < found->path.head.head.position) found = choice;
-  }
-  return found;
+  std::vector<Descent> histories;
+  histories.reserve(choices.size());
+  for (const Choice* choice : choices) histories.push_back(choice->path.head);
+  const std::optional<size_t> found = find_history(name, histories);
+  return found ? choices[*found] : nullptr;
 }
 
 std::string list_of(const std::vector<const Choice*>& choices) {
@@ -112,13 +101,81 @@ std::vector<Admission> agreed_runs(Witnesses witnesses) {
   return std::ranges::all_of(witnesses, agrees) ? runs : std::vector<Admission>();
 }
 
-// The chain has the new history already. So it keeps to that, and then admits the old one.
-Result<std::string> rule_on_late_history(OfficeCommand command, const Witnesses& witnesses,
-                                         int64_t wall_ns, SourceRecord& source) {
+// The first choice of a replica for which `rival` is the other history. Null if none has one.
+const Choice* choice_against(const Descent& rival, const Witnesses& witnesses) {
   for (const ReplicaReport* report : witnesses) {
-    if (report->chain.successor && report->chain.successor->came_late && !report->choices.empty())
-      command.arguments["keep"] = name_of(report->choices.front());
+    const std::optional<Successor>& own = report->chain.successor;
+    if (own && own->rival && !own->rival->contradicts(rival) && !report->choices.empty())
+      return &report->choices.front();
   }
+  return nullptr;
+}
+
+std::string describe(const Descent& history) {
+  return fmt::format("{}, whose last write was at {}", name_of_history(history),
+                     format_wall(history.head.wall_ns));
+}
+
+// For the end of a refusal. Empty unless a fork has more than two histories.
+std::string further_histories(const Witnesses& witnesses) {
+  const auto count = [](const ReplicaReport* one) { return one->further_successors.size(); };
+  std::string text;
+  for (const Successor& further : std::ranges::max(witnesses, {}, count)->further_successors) {
+    text += fmt::format(
+        "There is also the history {}. To go on with that one first, add --follow "
+        "{}. ",
+        describe(*further.rival), name_of_history(*further.rival));
+  }
+  return text;
+}
+
+// As `successor_among`, for the history that the operator has named.
+Result<Successor> successor_named(const std::string& wanted, const Witnesses& witnesses) {
+  std::vector<ReplicaReport> reports;
+  for (const ReplicaReport* witness : witnesses) {
+    std::vector<Successor> known = witness->further_successors;
+    const std::optional<Successor>& usual = witness->chain.successor;
+    if (usual && usual->rival) known.push_back(*usual);
+    std::vector<Descent> histories;
+    histories.reserve(known.size());
+    for (const Successor& one : known) histories.push_back(*one.rival);
+    const std::optional<size_t> found = find_history(wanted, histories);
+    if (!found) continue;
+    // It may have ended long ago, so it need not have been heard last.
+    known[*found].contested = !witness->choices.empty() && witness->choices.front().is_being_sent;
+    reports.emplace_back(*witness).chain.successor = known[*found];
+  }
+  Witnesses informed;
+  for (const ReplicaReport& report : reports) informed.push_back(&report);
+  if (std::optional<Successor> successor = successor_among(informed)) return *std::move(successor);
+  return refused("there is no history '{}' to follow. Leave --follow out to have them listed",
+                 wanted);
+}
+
+Status ask_for_the_order(const std::string& name, const Successor& successor,
+                         const Witnesses& witnesses) {
+  const Choice* own = choice_against(*successor.rival, witnesses);
+  if (own == nullptr && !successor.old)
+    return unavailable("the histories of {} are being compared", name);
+  return refused(
+      "files cannot show in which order the histories of {} were written. The chain has {}. The "
+      "other is {}{}. {}Say how the other stands to the chain's. Use --order after if its plant "
+      "began once the chain's had stopped, as after a restore or a rebuild. Use --order beside if "
+      "the two plants ran side by side. Use --order before if it is the older one, and its files "
+      "came late",
+      name, describe(successor.old ? *successor.old : own->path.head), describe(*successor.rival),
+      successor.silent_for
+          ? fmt::format(", and which was last heard {} ago", format_duration(*successor.silent_for))
+          : "",
+      further_histories(witnesses));
+}
+
+// The chain has the new history already. So it keeps to that, and then admits the old one.
+Result<std::string> rule_on_late_history(OfficeCommand command, const Descent& late,
+                                         const Witnesses& witnesses, int64_t wall_ns,
+                                         SourceRecord& source) {
+  const Choice* own = choice_against(late, witnesses);
+  command.arguments["keep"] = own != nullptr ? name_of(*own) : "";
   const std::set<uint64_t> retired_before = source.retired_epochs;
   WEIR_TRY(rule_dismissal(command, witnesses, source).status());
   const std::string reason = argument(command, "reason");
@@ -134,9 +191,11 @@ std::vector<Risk> risks_of(const std::vector<Admission>& runs, const Witnesses& 
                            const std::string& name) {
   std::vector<Risk> risks{
       {"mixed-histories",
-       fmt::format("{} will show these runs for good, whichever plant wrote them: {}. "
-                   "To take only some, give their last positions as --only",
-                   name, describe(runs))}};
+       fmt::format(
+           "{} will show these runs for good, whichever plant wrote them: {}. "
+           "Where runs of two histories wrote one sample, the one that is listed first wins. "
+           "To take only some, or to admit another first, give their last positions as --only",
+           name, describe(runs))}};
   std::optional<int64_t> through_ns;
   for (const ReplicaReport* replica : witnesses)
     through_ns = std::max(through_ns, replica->chain.complete_through_ns);
@@ -185,6 +244,12 @@ SourceRecord after_admission(SourceRecord source, const ReplicaReport& replica) 
 Result<std::string> rule_new_lineage(const OfficeCommand& command, const Witnesses& witnesses,
                                      int64_t wall_ns, SourceRecord& source) {
   const std::string name = argument(command, "source");
+  const std::string order = argument(command, "order");
+  const std::string until = argument(command, "until");
+  const std::string wanted = argument(command, "follow");
+  WEIR_ASSIGN(const DeclaredOrder declared, DeclaredOrder::parse(order, until));
+  if (declared.order == Order::before && !wanted.empty())
+    return invalid("--follow does not go with --order before, which keeps to the chain's history");
   const auto waits = [](const ReplicaReport* one) {
     return one->chain.state >= ChainState::halted || one->chain.successor;
   };
@@ -198,7 +263,10 @@ Result<std::string> rule_new_lineage(const OfficeCommand& command, const Witness
   if (std::ranges::any_of(witnesses, &ReplicaReport::lacks_pools)) {
     return unavailable("a replica of {} has yet to copy what the others have received", name);
   }
-  const std::optional<Successor> successor = successor_among(witnesses);
+  std::optional<Successor> successor = successor_among(witnesses);
+  if (!wanted.empty()) {
+    WEIR_ASSIGN(successor, successor_named(wanted, witnesses));
+  }
   const auto is_forked = [](const ReplicaReport* one) { return one->fork && one->cold_bytes > 0; };
   if (!successor && std::ranges::any_of(witnesses, is_forked)) {
     return refused(
@@ -210,12 +278,16 @@ Result<std::string> rule_new_lineage(const OfficeCommand& command, const Witness
     return refused("no plant has been heard for {} to follow; try again when its files arrive",
                    name);
   }
-  if (successor->came_late) return rule_on_late_history(command, witnesses, wall_ns, source);
+  if (successor->rival && !declared.order) return ask_for_the_order(name, *successor, witnesses);
+  if (successor->rival && declared.order == Order::before)
+    return rule_on_late_history(command, *successor->rival, witnesses, wall_ns, source);
   if (successor->contested) {
     return refused(
-        "the old history of {} is still being sent. Stop one of the two plants first; to keep the "
-        "old one, use dismiss-fork. `weir source admit` can then show the other's samples too",
-        name);
+        "the old history of {} is still being sent, or was heard last. If two plants are running, "
+        "stop one first. If the other history is the older one, use --order before. To set it "
+        "aside, use dismiss-fork. If both have stopped and the other is the later one, add "
+        "--follow {}",
+        name, name_of_history(*successor->rival));
   }
   std::vector<Risk> risks = risks_of(*successor, name);
   if (witnesses.size() < source.placement.replicas.size()) {
@@ -224,7 +296,11 @@ Result<std::string> rule_new_lineage(const OfficeCommand& command, const Witness
                                  "the others lack. This leaves that out for good",
                                  name)});
   }
-  WEIR_ASSIGN(const std::string accepted, accept(risks, argument(command, "accept")));
+  const Result<std::string> accepted = accept(risks, argument(command, "accept"));
+  if (!accepted.ok()) {
+    return refused("{}{}", wanted.empty() ? further_histories(witnesses) : "",
+                   message_of(accepted.status()));
+  }
   LineageBreak facts = successor->facts;
   facts.wall_ns = wall_ns;
   facts.actor = command.actor;
@@ -234,12 +310,15 @@ Result<std::string> rule_new_lineage(const OfficeCommand& command, const Witness
   // Until the break is made, the replicas apply what they have of the old history.
   if (successor->rival) {
     source.path.head = successor->old.value_or(Descent());
+    source.pending_break->facts.seam = declared.pending_seam();
     source.pending_break->accepted = argument(command, "accept");
   }
   ++source.placement.version;
   return fmt::format("{} goes on with lineage {:016x}{}{}: {}", name, facts.lineage,
-                     successor->rival ? "" : fmt::format(" after its position {}", facts.new_after),
-                     accepted.empty() ? "" : ", accepting " + accepted, facts.reason);
+                     successor->rival ? fmt::format(", written {} the old one{}", order,
+                                                    until.empty() ? "" : " until " + until)
+                                      : fmt::format(" after its position {}", facts.new_after),
+                     accepted->empty() ? "" : ", accepting " + *accepted, facts.reason);
 }
 
 std::optional<SourceRecord> after_due_admission(SourceRecord source, const Witnesses& witnesses) {
@@ -291,6 +370,9 @@ std::optional<SourceRecord> after_next_break(SourceRecord source, const Witnesse
     record.facts = successor->past_gap.value_or(successor->facts);
     sign(record.facts, source.pending_break->facts);
     if (!successor->past_gap) {
+      record.facts.seam = seam_as_declared(source.pending_break->facts.seam.value_or(SeamBounds{}),
+                                           record.facts.seam.value_or(SeamBounds{}),
+                                           successor->rival->head.position);
       record.followed = successor->rival;
       record.began_ns = successor->began_ns;
       source.pending_break.reset();

@@ -14,6 +14,7 @@ struct OldExport {
     bool has_gaps = false;         // some earlier era lacks something
     bool lacks_some = false;       // of the spans that end in this file
     bool leaves_some_out = false;  // no earlier era has a place for them, nor has the pool got them
+    bool was_discarded = false;    // an operator has had some of them deleted for good
   };
 
   std::string source;

@@ -68,6 +68,12 @@ std::map<NodeName, const ReplicaReport*> Exports::replicas_of(const Job& job) co
 // the ended history from one of the present.
 void Exports::sort(const JobPtr& job, bool retired) {
   ask_earlier_eras(job, {}, [this, job, retired](const OldExport::Reply& reply) {
+    if (reply.was_discarded && job->upload->asks_if_stored()) {
+      return job->done(unavailable(
+          "`weir source discard` has deleted some of this export of {}, and the office does not "
+          "keep those spans again. Keep the export",
+          job->head().source));
+    }
     if (!retired && !reply.is_ended) return take_as_newest(job);
     if (job->upload->asks_if_stored()) return job->done(outcome_of(reply, job->head().source));
     // What no earlier era takes goes the way of late files, into the pool.

@@ -90,7 +90,7 @@ TEST(Import, AnExportFromBeyondWhereARulingEndedItsHistoryCanBeAdmitted) {
   }
 }
 
-TEST(Import, KnownBugAnExportThatWasDiscardedIsTakenAgainButNotKept) {
+TEST(Import, AnExportThatWasDiscardedIsNotSaidToBeTakenAgain) {
   World world({.budget = kWithoutATail});
   const SharedBytes gap = halt_and_export(world);
   world.plant().stop();
@@ -110,8 +110,7 @@ TEST(Import, KnownBugAnExportThatWasDiscardedIsTakenAgainButNotKept) {
   ASSERT_TRUE(world.eventually([&] { return rule(world, "discard", "deletion").ok(); }));
   world.run_for(15s);
   ASSERT_FALSE(is_kept());
-  const bool is_refused_or_kept = !is_taken() || world.eventually(is_kept);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused_or_kept), "is_refused_or_kept");
+  EXPECT_FALSE(is_taken());
 }
 
 TEST(NoRoom, OneReplicaWithRoomIsEnoughForAnImport) {

@@ -39,25 +39,6 @@ bool may_fill(const Head& rival, const std::vector<Range>& sent, const Head& old
          std::ranges::none_of(sent, has_its_end);
 }
 
-OldHistory old_history(const Heads& heads, const SpanTree& tree, const Landmarks& rivals,
-                       const Head* old, OldHistory::End end, const Head& rival) {
-  constexpr Duration kClocksDiffer = 2s;
-  // An outage leaves one plant with several heads.
-  OldHistory history{std::ranges::any_of(heads.along(rival), &Head::ran_beside),
-                     old != nullptr ? old->manifest.epochs : std::vector<Epoch>(), end};
-  if (rival.manifest.epochs.empty()) return history;
-  // Log time stands still before an election, so it dates only what follows the last.
-  for (auto next = tree.spans().lower_bound({rival.manifest.epochs.back().first, 0});
-       next != tree.spans().end() && !history.passed_at; ++next) {
-    const auto& [last, span] = *next;
-    if (span.log_time > 0s && span.log_time - kClocksDiffer > end.latest && rivals.contains(last) &&
-        last.position > rival.parting->shared.position && last <= rival.tip()) {
-      history.passed_at = last.position;
-    }
-  }
-  return history;
-}
-
 // The rival's boundaries that a history which ends at `old_end` cannot go on to have.
 Landmarks only_rivals(const Heads& heads, const SpanTree& tree, const Head& rival, const Head* old,
                       Position old_end) {
@@ -149,7 +130,7 @@ Choice choice_of(const OfficeStore& store, const Heads& heads, const Head* chose
 }
 
 Successor successor_of_head(const OfficeStore& store, const Heads& heads, const SpanTree& tree,
-                            const Head* old, OldHistory::End old_end, const Head& rival) {
+                            const Head* old, const Head& rival) {
   const Landmarks proved = tree.proved_by(landmarks_of(heads.along(rival)));
   const std::vector<Range> sent = tree.ranges_of(proved);
   // The pool may have what the plant no longer does.
@@ -164,8 +145,8 @@ Successor successor_of_head(const OfficeStore& store, const Heads& heads, const 
     if (span.is_sealed() && proved.contains(last) && span.after.position <= parting.shared.position)
       parting.seal = std::max(parting.seal, span.after.position);
   }
-  Successor successor = successor_of_fork(store, manifest, parting,
-                                          old_history(heads, tree, proved, old, old_end, rival));
+  Successor successor = successor_of_fork(
+      store, manifest, parting, old != nullptr ? old->manifest.epochs : std::vector<Epoch>());
   // A plant that is lost before its first seal never sends the shared ticks of that seal again.
   for (const Range& run : sent) {
     const Position shared = parting.shared.position;

@@ -3,7 +3,6 @@
 
 #include "office/cluster/report.h"
 #include "office/lineage/heads.h"
-#include "office/lineage/seam_bounds.h"
 #include "store/office_store.h"
 
 namespace weir::office {
@@ -13,6 +12,6 @@ Choice choice_of(const OfficeStore& store, const Heads& heads, const Head* chose
 
 // For following `rival`, which has been checked, after all that is known of the `old` history.
 Successor successor_of_head(const OfficeStore& store, const Heads& heads, const SpanTree& tree,
-                            const Head* old, OldHistory::End old_end, const Head& rival);
+                            const Head* old, const Head& rival);
 
 }  // namespace weir::office

@@ -19,12 +19,6 @@ std::string evidence_against(const Head& head, uint64_t own_lineage) {
   return fmt::format("it is at position {}, by another way", head.tip().position);
 }
 
-void note_arrival(Duration now, Duration log_time, std::map<Duration, Duration>& times) {
-  times.erase(times.lower_bound(std::chrono::floor<std::chrono::seconds>(now)), times.end());
-  times[now] = log_time;
-  while (times.size() > kArrivalsRemembered) times.erase(times.begin());
-}
-
 Landmarks ends_of_admitted_runs(const std::vector<LineageBreak>& breaks) {
   Landmarks ends;
   for (size_t era = 1; era < breaks.size(); ++era) {
@@ -212,24 +206,10 @@ ForkWatch::Claim ForkWatch::judge(const Manifest& manifest, bool waited) {
   }
   if (is_its_newest && claim != Claim::retired) {
     head.heard_at = runtime_.now();
-    note_arrival(runtime_.now(), manifest.log_time,
-                 claim == Claim::rival ? head.log_times : own_log_times_);
     last_heard_ = head.id;
   }
-  if (claim == Claim::rival && !head.rival_since) head.rival_since = runtime_.now();
-  if (is_its_newest && claim == Claim::own && fork_) note_rivals_beside(head);
   if (head.may_be_ended) check();
   return claim;
-}
-
-// The old plant's last files may come late, so what counts is when they were written.
-void ForkWatch::note_rivals_beside(const Head& own) {
-  const Duration now = runtime_.now();
-  const Result<Duration> age = manifests_.lag_of(own.manifest.head, now);
-  for (Head& other : heads_.all()) {
-    other.ran_beside |= age.ok() && other.rival_since && other.contradicts(own) &&
-                        now - *age > *other.rival_since + kContestedWithin;
-  }
 }
 
 void ForkWatch::look() {
@@ -239,7 +219,6 @@ void ForkWatch::look() {
   for (Head& head : heads_.all()) stand(head);
   look_for_overdue_spans();
   tidy();
-  note_newest_writes();
   const Head* first = fork_ || is_choosing() ? own() : nullptr;
   const std::vector<const Head*> along =
       first != nullptr ? heads_.along(*first) : std::vector<const Head*>();
@@ -293,8 +272,8 @@ std::vector<SignedHead> ForkWatch::signed_heads() const {
   std::vector<SignedHead> heads;
   heads.reserve(ordered.size());
   for (const Head* head : ordered) {
-    heads.push_back({head->manifest, heads_.thinned(*head, tree_, named, kLandmarksSaved),
-                     head->lacks, head->ran_beside});
+    heads.push_back(
+        {head->manifest, heads_.thinned(*head, tree_, named, kLandmarksSaved), head->lacks});
   }
   return heads;
 }
@@ -323,8 +302,6 @@ void ForkWatch::heed_rulings() {
       head.parting.reset();
       head.checked.reset();
       head.may_be_ended = is_in_an_ended_era(head.epoch());
-      head.ran_beside &= is_choosing();
-      head.rival_since.reset();
     }
   }
   for (Head& head : heads_.all()) {

@@ -11,7 +11,6 @@
 #include "office/cluster/directory.h"
 #include "office/lag/manifest_tracker.h"
 #include "office/lineage/head_check.h"
-#include "office/lineage/seam_bounds.h"
 
 namespace weir::office {
 
@@ -81,6 +80,8 @@ class ForkWatch {
   // Empty unless a rival is known, and has been checked. While a new lineage is pending, it is for
   // the history that was chosen.
   std::optional<Successor> successor() const;
+  // The same for each other rival, which a ruling follows only if the operator names it.
+  std::vector<Successor> further_successors() const;
   // What a dismissal could keep, the first by default.
   std::vector<Choice> choices() const;
 
@@ -94,11 +95,6 @@ class ForkWatch {
     Duration log_time{};
     Duration at{};
     Position position;  // of the store
-  };
-  struct Dating {
-    OldHistory::End end;
-    bool may_be_late = false;  // these two as in Successor
-    bool saw_a_fast_clock = false;
   };
   struct Beginning {
     Descent rival;
@@ -129,19 +125,17 @@ class ForkWatch {
   Claim claim_of(const Head& head) const;
   Position stored_through(const SpanOrigin& origin) const;
   bool is_still_sent(const Manifest& retired);
-  void note_rivals_beside(const Head& own);
   bool needs_a_check(const Head& head) const;
   void check();
   void note(Head& head, HeadFinding finding);
   void note_beginning(const Head& rival);
   void look_for_overdue_spans();
   void tidy();
-  void note_newest_writes();
   Landmarks named_by_the_record() const;
   const Head* own() const;
   const Head* rival() const;
-  std::optional<bool> is_running(const Head& rival) const;
-  std::optional<Dating> end_of(const Head* old, const Head& rival) const;
+  std::vector<const Head*> rivals() const;
+  std::optional<Successor> successor_for(const Head& next) const;
 
   Runtime& runtime_;
   const OfficeStore& store_;
@@ -150,12 +144,10 @@ class ForkWatch {
   const SpanTree& tree_;
   Heads heads_;
   std::optional<Fork> fork_;
-  std::optional<Beginning> beginning_;          // as the rival's first files showed it
-  std::deque<Heard> retired_heard_;             // the last file of each second in which some came
-  std::map<Duration, Duration> own_log_times_;  // as Head::log_times is for a rival
+  std::optional<Beginning> beginning_;  // as the rival's first files showed it
+  std::deque<Heard> retired_heard_;     // the last file of each second in which some came
   std::optional<Duration> other_heard_at_;
   std::map<uint64_t, Duration> unheard_epochs_;  // since when their spans have been coming
-  std::map<Landmark, Duration> known_since_;     // the store's last boundary, and each head's
   std::map<Landmark, SpanOrigin> senders_;       // of the spans that came without a known head
   uint64_t last_heard_ = 0;                      // the id of a head
   uint64_t rulings_ = 0;

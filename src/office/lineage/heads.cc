@@ -159,7 +159,6 @@ Head& Heads::add(SignedHead signed_head) {
     if (is_newer) closest->manifest = std::move(added.manifest);
     closest->landmarks.merge(added.landmarks);
     closest->lacks.merge(added.lacks);
-    closest->ran_beside |= added.ran_beside;
     return *closest;
   }
   if (heads_.size() >= kHeadsMax) {
@@ -183,13 +182,10 @@ void Heads::absorb(Head& head, const Head& earlier) const {
   if (std::ranges::none_of(heads_, is_new_rival)) head.place = std::min(head.place, earlier.place);
   head.landmarks.insert(earlier.landmarks.begin(), earlier.landmarks.end());
   head.lacks.insert(earlier.lacks.begin(), earlier.lacks.end());
-  head.ran_beside |= earlier.ran_beside;
   head.has_come |= earlier.has_come;
   head.has_returned |= earlier.has_returned;
   head.is_chosen |= earlier.is_chosen;
-  if (earlier.rival_since) head.rival_since = earlier.rival_since;
   head.heard_at = std::max(head.heard_at, earlier.heard_at);
-  head.log_times.insert(earlier.log_times.begin(), earlier.log_times.end());
 }
 
 void Heads::defer_to(const std::vector<SignedHead>& theirs) {

@@ -6,6 +6,7 @@
 
 #include <list>
 
+#include "base/wire.h"
 #include "link/format/manifest.h"
 #include "office/lineage/span_tree.h"
 #include "store/common/descent.h"
@@ -15,10 +16,10 @@ namespace weir::office {
 
 // What is stored, backed up and sent to peers.
 struct SignedHead {
-  Manifest manifest;        // the newest, less all that says nothing of its history
-  Landmarks landmarks;      // boundaries that its history has
-  Landmarks lacks;          // and some that it does not
-  bool ran_beside = false;  // another history has gone on since this one was first heard
+  Manifest manifest;    // the newest, less all that says nothing of its history
+  Landmarks landmarks;  // boundaries that its history has
+  Landmarks lacks;      // and some that it does not
+  wire::Retired<bool> ran_beside;
 };
 
 struct Head : SignedHead {
@@ -32,8 +33,6 @@ struct Head : SignedHead {
   uint64_t place = 0;     // in the order in which this replica learnt of the histories
   bool has_come = false;  // in a file since this replica started, and not only from a peer
   std::optional<Duration> heard_at;
-  std::map<Duration, Duration> log_times;  // of a rival, by arrival: the last of each second
-  std::optional<Duration> rival_since;
   std::set<Duration> overdue_at;  // its first few log times that lay well beyond a held span
 
   // How it stands to the store and the rulings, as ForkWatch has last found.

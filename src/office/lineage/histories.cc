@@ -101,6 +101,7 @@ void Histories::heed_rulings() {
   forks_.heed_rulings();
   drain_.start_over();
   successor_.reset();
+  further_successors_.clear();
   choices_.clear();
   admissible_.clear();
   planned_for_.clear();
@@ -140,6 +141,7 @@ void Histories::sort() {
   conflicts_.look();
   lacks_pools_ = copier_.lacks_a_copy();
   successor_ = forks_.successor();
+  further_successors_ = forks_.further_successors();
   choices_ = forks_.choices();
 
   const bool has_unapplied = !pool_.tree().spans().empty();
@@ -209,6 +211,10 @@ Landmarks Histories::discarded_ends() const {
   return pool_.tree().proved_by({record_.discarded.begin(), record_.discarded.end()});
 }
 
+bool Histories::was_discarded(const SpanId& span) const {
+  return deleted_.contains(span.last()) || std::ranges::count(record_.discarded, span.last()) > 0;
+}
+
 void Histories::note_left_out(const ForkWatch::Paths& paths) {
   std::vector<PoolName> left = drain_.left_out(paths.followed);
   // They expire with what was newest when the last of them came. A replica that is still copying
@@ -220,6 +226,11 @@ void Histories::note_left_out(const ForkWatch::Paths& paths) {
   const Landmarks discarded = discarded_ends();
   const auto doomed = std::ranges::stable_partition(
       left, [&](const PoolName& name) { return !have_expired && !discarded.contains(name.last); });
+  if (deleted_.size() >= kStraysMax) deleted_.clear();
+  for (const PoolName& name : doomed) {
+    if (!discarded.contains(name.last)) continue;
+    for (const auto& [after, last] : pool_.files().at(name).spans) deleted_.insert(last);
+  }
   pool_.remove({doomed.begin(), doomed.end()});
   left.erase(doomed.begin(), doomed.end());
   left_since_ =
@@ -355,6 +366,7 @@ void Histories::add_to(ReplicaReport& report) const {
   report.lacks_pools = lacks_pools_;
   report.pool_is_full = pool_.is_full();
   report.choices = choices_;
+  report.further_successors = further_successors_;
   if (forks_.fork()) {
     std::vector<Range> ranges;
     for (const auto& [name, file] : pool_.files())

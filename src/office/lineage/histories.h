@@ -55,6 +55,9 @@ class Histories {
   // Whether it was refused or is overdue, and no head says whose it is. It belongs in the pool.
   bool is_stray(const SpanId& span) const { return strays_.contains(span.last()); }
 
+  // Whether an operator has had it deleted. The pool would only delete it again.
+  bool was_discarded(const SpanId& span) const;
+
   // Call it when the record has changed.
   void heed_rulings();
   void set_plant_silent(bool is_silent) { is_plant_silent_ = is_silent; }
@@ -105,7 +108,9 @@ class Histories {
   ConflictWatch conflicts_{environment_.runtime, store_};
 
   Landmarks strays_;
+  Landmarks deleted_;  // by a discard since the start: the last boundary of each span
   std::optional<Successor> successor_;
+  std::vector<Successor> further_successors_;
   std::vector<Choice> choices_;
   std::vector<LeftRun> left_;
   std::vector<Admission> admissible_;

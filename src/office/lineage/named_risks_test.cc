@@ -1,6 +1,7 @@
 // A ruling hides only what was accepted by name, and a chain that has stopped has a way on.
 #include "office/lineage/test_held_data.h"
 #include "store/lineage/test_conflicts.h"
+#include "store/read/snapshot_parts.h"
 
 namespace weir::office {
 namespace {
@@ -189,7 +190,8 @@ TEST_F(NamedRisks, DeferredUploadsDoNotMakeARestoredPlantTheOldHistory) {
   world.network.faults.cut.clear();
   ASSERT_TRUE(world.reaches(ChainState::forked));
   world.run_for(5s);
-  ASSERT_EQ(refusal(), "");
+  ASSERT_THAT(refusal(), HasSubstr("--order before"));
+  ASSERT_EQ(rule(world, "new-lineage", "before", "order"), ok());
   ASSERT_TRUE(world.catches_up());
   world.run_for(15s);
   const test_store::Table shown = test_store::table_with_lost_writes(world.read().value().snapshot);
@@ -208,10 +210,18 @@ TEST_F(NamedRisks, ARulingIsRefusedWhileBothPlantsSend) {
   EXPECT_THAT(message_of(rule(world, "new-lineage")), HasSubstr("still being sent"));
 }
 
-SeamBounds last_seam(World& world) {
+using Arguments = std::map<std::string, std::string>;
+
+// The operator has just stopped the old plant, and notes the time at the other.
+Arguments beside_until_now(World& world) {
+  return {{"order", "beside"}, {"until", format_wall(world.plant().machine().wall_ns())}};
+}
+
+SeamBounds last_seam(World& world, Arguments ruling = {}) {
+  ruling.insert(kRuling.begin(), kRuling.end());
   EXPECT_TRUE(world.reaches(ChainState::forked));
   world.run_for(15s);
-  EXPECT_EQ(rule(world, "new-lineage"), ok());
+  EXPECT_EQ(world.run("new-lineage", ruling).status(), ok());
   world.resend_what_alarms_ask_for();
   EXPECT_TRUE(world.catches_up());
   return world.any().directory().sources.at("s01").breaks.back().facts.seam.value();
@@ -241,7 +251,7 @@ TEST_F(NamedRisks, APlantThatRanUnheardBesideTheOldOverrulesNoneOfItsLaterWrites
   const Position beside = clone.store().applied().position;
   world.run_for(3s);
   clone.stalled_link.reset();
-  const SeamBounds seam = last_seam(world);
+  const SeamBounds seam = last_seam(world, {{"order", "beside"}});
   EXPECT_TRUE(seam.is_exact);
   EXPECT_GE(seam.through, beside);
 }
@@ -268,13 +278,14 @@ class UnheardCopy : public NamedRisks {
     saved = test_store::table_of(old.store().snapshot());
     world.run_for(500ms);
     old.stop();
+    declared = beside_until_now(world);
     world.run_for(5s);
     return copy;
   }
 
   void expect_the_later_writes_to_win() {
     world.plant().idle = true;
-    last_seam(world);
+    last_seam(world, declared);
     const SnapshotPtr snapshot = world.read().value().snapshot;
     const test_store::Table shown = test_store::table_of(snapshot);
     for (int64_t time_ns = 2; time_ns < 25; ++time_ns)
@@ -287,6 +298,8 @@ class UnheardCopy : public NamedRisks {
     EXPECT_EQ(test_store::table_of(world.read().value().snapshot).at({"volts", 100}).bits,
               test_store::table_of(world.plant().store().snapshot()).at({"volts", 100}).bits);
   }
+
+  Arguments declared;
 };
 
 TEST_F(UnheardCopy, OneWithItsMemoryOverrulesNoLaterWrite) {
@@ -312,7 +325,7 @@ TEST_F(UnheardCopy, NorIfTheOfficeHasForgottenTheOldPlantsClock) {
 TEST_F(UnheardCopy, ItsConflictsRaiseAnAlarmUntilTheLastIsSettled) {
   TestPlant& copy = run_one_beside_the_plant(TestPlant::Start::from_disk);
   copy.stalled_link.reset();
-  last_seam(world);
+  last_seam(world, declared);
   copy.sample_time_ns = 0;
   copy.rows_per_tick = 20;
   world.run_for(12s);
@@ -337,13 +350,16 @@ TEST_F(NamedRisks, AnOverlapOutlastsAnOutageAndItsSeamEndsSoonAfterTheOldPlant) 
   world.start_plant("s01", image);
   world.run_for(6s);
   old.stop();
+  const Arguments declared = beside_until_now(world);
   const Position beside = world.plant().store().applied().position;
   world.run_for(6s);
   const Position later = world.plant().store().applied().position;
   forget_the_plants_clock_in(60s);
-  const SeamBounds seam = last_seam(world);
-  EXPECT_TRUE(seam.is_exact);
-  EXPECT_TRUE((Range{beside, later}.has(seam.through))) << seam.through.value;
+  last_seam(world, declared);
+  const SnapshotPtr shown = world.read().value().snapshot;
+  const Position end = shown->parts().eras.back().stretch.value().locate({}).value().end;
+  EXPECT_GE(end, beside);
+  EXPECT_LE(end, later);
 }
 
 class LateTicks : public LostPlant {

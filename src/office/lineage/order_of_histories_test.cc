@@ -1,10 +1,11 @@
-// A rival's files seem older than the chain's last write. They are late, or its clock is slow.
-#include <gtest/gtest-spi.h>
-
+// Only the operator's word orders two histories, whatever the clocks say and however the files
+// come.
 #include "office/lineage/test_held_data.h"
 
 namespace weir::office {
 namespace {
+
+using testing::HasSubstr;
 
 // Both plants write one sample again and again.
 class OrderOfHistories : public LostPlant {
@@ -33,8 +34,13 @@ class OrderOfHistories : public LostPlant {
     restored.sample_time_ns = 1;
   }
 
+  // Of a plant that began after the old one, though its files may be stamped earlier.
   bool comes_to_be_ruled() {
-    return world.eventually([&] { return rule(world, "new-lineage").ok(); }, 40s);
+    return world.eventually([&] { return rule(world, "new-lineage", "late-files").ok(); }, 40s);
+  }
+
+  bool comes_to_be_ruled(const std::string& order) {
+    return world.eventually([&] { return rule(world, "new-lineage", order, "order").ok(); }, 40s);
   }
 
   // The restored plant is shown, and then falls silent. The old one's last files come after that.
@@ -49,8 +55,11 @@ class OrderOfHistories : public LostPlant {
     world.run_for(15s);
     const SnapshotPtr before = world.read().value().snapshot;
     deliver_within(delivered_within);
-    EXPECT_TRUE(comes_to_be_ruled());
-    world.run_for(10s);
+    world.run_for(1s);
+    // The operator knows of a restore, and takes these for the restored plant's files.
+    EXPECT_THAT(message_of(rule(world, "new-lineage")), HasSubstr("--order before"));
+    EXPECT_TRUE(comes_to_be_ruled("before"));
+    world.run_for(20s);
     const SnapshotPtr after = world.read().value().snapshot;
     EXPECT_GT(after->position(), before->position() + 100);
     const test_store::Table shown = test_store::table_of(after);
@@ -77,6 +86,49 @@ class OrderOfHistories : public LostPlant {
   std::vector<SharedBytes> held_up;
 };
 
+TEST_F(OrderOfHistories, WithoutOneTheRulingIsRefusedAndBothAreDescribed) {
+  lose_the_plant();
+  const Boundary old_end = world.plant().store().applied();
+  restore_with_a_clock_slow_by(0s);
+  world.run_for(8s);
+  const Status refusal = rule(world, "new-lineage", "", "order");
+  EXPECT_TRUE(absl::IsFailedPrecondition(refusal));
+  const std::string own =
+      fmt::format("@{}, whose last write was at {}. The other is {:016x}@", old_end.position,
+                  format_wall(old_end.wall_ns), world.plant().store().epochs().back().id);
+  for (const std::string& part : {own, std::string("--order after"), std::string("--order beside")})
+    EXPECT_THAT(message_of(refusal), HasSubstr(part));
+  world.run_for(3s);
+  EXPECT_EQ(world.chain().report.state, ChainState::forked);
+
+  ASSERT_EQ(rule(world, "new-lineage"), ok());
+  EXPECT_FALSE(has_a_seam());
+  EXPECT_THAT(world.any().office_audit().back().detail, HasSubstr("written after the old one"));
+}
+
+TEST_F(OrderOfHistories, AFaultyOneIsRefused) {
+  lose_the_plant();
+  restore_with_a_clock_slow_by(0s);
+  world.run_for(8s);
+  using Arguments = std::map<std::string, std::string>;
+  for (Arguments faulty : {Arguments{{"order", "later"}},
+                           {{"order", "after"}, {"until", "2027-01-05T12:00:00Z"}},
+                           {{"order", "beside"}, {"until", "noon"}},
+                           {{"order", "before"}, {"follow", "1@1"}}}) {
+    faulty.insert(kRuling.begin(), kRuling.end());
+    EXPECT_TRUE(absl::IsInvalidArgument(world.run("new-lineage", faulty).status()));
+  }
+  EXPECT_THAT(message_of(rule(world, "new-lineage", "1@1", "follow")), HasSubstr("no history"));
+}
+
+TEST_F(OrderOfHistories, AGapNeedsNone) {
+  halt_at_a_gap();
+  EXPECT_EQ(
+      world.run("new-lineage", {{"source", "s01"}, {"reason", "lost"}, {"accept", "needless-loss"}})
+          .status(),
+      ok());
+}
+
 TEST_F(OrderOfHistories, LateFilesThatComeAtOnceOverruleNothing) {
   EXPECT_FALSE(late_files_overrule_it(200ms));
 }
@@ -89,7 +141,7 @@ TEST_F(OrderOfHistories, NorThoseThatComeAtTheirOwnPace) {
   EXPECT_FALSE(late_files_overrule_it(kLateFilesLast));
 }
 
-TEST_F(OrderOfHistories, ASlowClockAfterAnEarlierStopLooksAlikeAndIsARisk) {
+TEST_F(OrderOfHistories, ASlowClockLooksAlikeAndIsARisk) {
   lose_the_plant();
   world.run_for(20s);
   world.start_plant("s01", world.plant().history());
@@ -102,7 +154,7 @@ TEST_F(OrderOfHistories, ASlowClockAfterAnEarlierStopLooksAlikeAndIsARisk) {
   EXPECT_FALSE(has_a_seam());
 }
 
-TEST_F(OrderOfHistories, OneReplicaThatSawTheOldClockJumpIsEnough) {
+TEST_F(OrderOfHistories, AnOldClockThatJumpedFeignsNoOverlapThoughAllReplicasRestart) {
   world.run_for(3s);
   world.plant().stop();
   world.run_for(20s);
@@ -113,7 +165,7 @@ TEST_F(OrderOfHistories, OneReplicaThatSawTheOldClockJumpIsEnough) {
   world.run_for(1s);
   restore_with_a_clock_slow_by(0s);
   world.run_for(12s);
-  for (const NodeName node : {"o1", "o3"}) {
+  for (const NodeName node : {"o1", "o2", "o3"}) {
     world.restart(node);
     world.run_for(5s);
   }
@@ -121,7 +173,7 @@ TEST_F(OrderOfHistories, OneReplicaThatSawTheOldClockJumpIsEnough) {
   EXPECT_FALSE(has_a_seam());
 }
 
-TEST_F(OrderOfHistories, OneWhoseOwnClockWentBackIsNot) {
+TEST_F(OrderOfHistories, NorDoesAReplicasClockHideOne) {
   TestPlant copy(
       world.network, "copy", "s01", kWithoutATail,
       [this](const SharedBytes& file) {
@@ -134,7 +186,7 @@ TEST_F(OrderOfHistories, OneWhoseOwnClockWentBackIsNot) {
   world.run_for(20s);
   world.machine("o2").wall_origin_ns -= Duration(1min).count();
   world.run_for(2s);
-  ASSERT_TRUE(comes_to_be_ruled());
+  ASSERT_TRUE(comes_to_be_ruled("beside"));
   ASSERT_TRUE(has_a_seam());
   EXPECT_GE(world.any().directory().sources.at("s01").breaks.at(0).facts.seam->through, beside);
 }
@@ -148,7 +200,7 @@ TEST_F(OrderOfHistories, AnUnheardPlantsFilesMayBeLateToo) {
   lose_the_plant();
   world.run_for(15s);
   deliver_within(kLateFilesLast);
-  EXPECT_THAT(message_of(rule(world, "new-lineage")), testing::HasSubstr("late-files"));
+  EXPECT_THAT(message_of(rule(world, "new-lineage")), HasSubstr("late-files"));
 }
 
 TEST_F(OrderOfHistories, APlantWithASlowClockIsNotTakenForDeadBetweenBatches) {
@@ -161,7 +213,7 @@ TEST_F(OrderOfHistories, APlantWithASlowClockIsNotTakenForDeadBetweenBatches) {
     world.run_for(2s);
     deliver_within(200ms);
     world.run_for(11s);
-    is_ruled = rule(world, "new-lineage").ok();
+    is_ruled = rule(world, "new-lineage", "late-files").ok();
     world.run_for(1s);
   }
   ASSERT_TRUE(is_ruled);
@@ -201,11 +253,10 @@ TEST_F(OrderOfHistories, OneThatHasFallenSilentIsStillTheLater) {
 }
 
 // A copy that did run beside it, and whose files were held up, would send the same.
-TEST_F(OrderOfHistories, KnownBugUnlessItsClockIsSlowByLessThanItsBackupIsOld) {
+TEST_F(OrderOfHistories, SoItIsIfItsClockIsSlowByLessThanItsBackupIsOld) {
   world.run_for(60s);
   rule_once_it_is_silent(30s);
-  const bool overlaps = has_a_seam();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(overlaps), "overlaps");
+  EXPECT_FALSE(has_a_seam());
 }
 
 }  // namespace

@@ -164,7 +164,7 @@ TEST(ResumedPlant, OneThatIsShownAndStillSendsIsNotGivenUpForTheDeadOne) {
 
   // The dead one's files had ended, so the ruling keeps to the living plant and may admit those.
   EXPECT_TRUE(world.chain().report.successor.value().contested);
-  ASSERT_EQ(rule(world, "new-lineage", "old-gap,needless-loss"), ok());
+  ASSERT_EQ(rule(world, "new-lineage", "before", "order"), ok());
   EXPECT_TRUE(world.catches_up());
   world.deliver(last_file);
   world.run_for(15s);

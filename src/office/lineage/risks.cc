@@ -41,10 +41,10 @@ std::vector<Risk> risks_of(const Successor& successor, const std::string& source
     risks.push_back(
         {"late-files",
          fmt::format(
-             "the other history's files are older than the last write that {} shows. If its "
-             "plant is running with a slow clock, go on. But they may be the late files of "
-             "a plant from before a restore, and would then undo the restored plant's "
-             "corrections. In that case, rule again once they have ended",
+             "the other history's newest file is stamped before the last write of {}. If its plant "
+             "is running and one of the clocks is wrong, go on. But if these are the late files of "
+             "a plant from before a restore, they would undo the restored plant's corrections, so "
+             "use --order before",
              source)});
   }
   if (successor.plant_has_gap && successor.rival) {

@@ -15,6 +15,13 @@ std::optional<int64_t> shown_ns(World& world) {
   return world.read().value().status.shown_through_ns();
 }
 
+// For a plant whose clock is slow.
+Status rule_despite_the_stamps(World& world) {
+  std::map<std::string, std::string> ruling = kRuling;
+  ruling["accept"] = "late-files";
+  return world.run("new-lineage", ruling).status();
+}
+
 // How `values_at` fares. It fails unless the instant counts as delivered.
 Status ask_value_at(World& world, int64_t instant_ns) {
   ScanKind kind = NewestScan{.instant_ns = instant_ns};
@@ -114,7 +121,7 @@ TEST(CompleteThrough, IsWithheldUntilARestoredPlantsSlowClockIsSet) {
   world.plant().stop();
   world.start_plant("s01", backup).machine().wall_origin_ns -= Duration(1h).count();
   world.run_for(4s);
-  ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  ASSERT_EQ(rule_despite_the_stamps(world), ok());
   world.run_for(20s);
   expect_withheld(world, before_ns);
   EXPECT_EQ(ask_value_at(world, backup.back()->header().last.wall_ns), ok());
@@ -136,7 +143,7 @@ TEST(CompleteThrough, StillCoversWhatCameBeforeThePartingIfThatPlantFallsSilent)
   world.start_plant("s01", backup).machine().wall_origin_ns -= Duration(1h).count();
   world.run_for(4s);
   world.link().loss = 1;
-  ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  ASSERT_EQ(rule_despite_the_stamps(world), ok());
   world.run_for(1min);
   expect_withheld(world, before_ns);
   EXPECT_EQ(ask_value_at(world, backup.back()->header().last.wall_ns), ok());
@@ -183,9 +190,8 @@ void rule_under_fast_clocks(World& world) {
   world.plant().stop();
   world.start_plant("s01");
   world.run_for(4s);
-  std::map<std::string, std::string> ruling = kRuling;
-  ruling["accept"] = "late-files";  // only the rebuilt plant's clock is right, so it seems slow
-  ASSERT_EQ(world.run("new-lineage", ruling).status(), ok());
+  // Only the rebuilt plant's clock is right, so it seems slow.
+  ASSERT_EQ(rule_despite_the_stamps(world), ok());
   world.run_for(3s);
   step_office(-1min);
   world.run_for(10s);
@@ -258,7 +264,7 @@ TEST(CompleteThrough, StaysWithheldAfterAllClocksWereSlowForAWhile) {
   world.plant().stop();
   world.start_plant("s01", backup).machine().wall_origin_ns -= Duration(1h).count();
   world.run_for(4s);
-  ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  ASSERT_EQ(rule_despite_the_stamps(world), ok());
   world.run_for(3s);
   step_office(-1h);
   step_office(1h);

@@ -21,7 +21,7 @@ class SeamBoundsTest : public testing::Test {
             .head = {.position = {900}}};
   }
 
-  SeamBounds bounds_of(const Manifest& rival, const OldHistory& old = {}) const {
+  SeamBounds bounds_of(const Manifest& rival, const std::vector<Epoch>& old = {}) const {
     const Parting parting =
         node.store->snapshot()->parting_from(rival.lineage, landmarks_in(rival)).value();
     LineageBreak facts;
@@ -42,12 +42,10 @@ TEST_F(SeamBoundsTest, EndBeforeTheRivalsOwnElectionOrElseAtTheRuling) {
   EXPECT_EQ(bounds_of(rival), SeamBounds{{900}});
 }
 
-TEST_F(SeamBoundsTest, ARebuiltPlantHasNoSeamUnlessItRanBesideTheOld) {
+TEST_F(SeamBoundsTest, ARebuiltPlantHasNoSeam) {
   node.offer(chain.sealed);
   const Manifest rebuilt{.lineage = 2, .epochs = {{{1}, 2}}, .head = {.position = {900}}};
   EXPECT_EQ(bounds_of(rebuilt), SeamBounds{});
-  EXPECT_EQ(bounds_of(rebuilt, {.ran_beside = true}), (SeamBounds{{900}, true}));
-  EXPECT_EQ(bounds_of(restored_to(2), {.ran_beside = true}), (SeamBounds{{900}, true}));
 }
 
 TEST_F(SeamBoundsTest, AnElectionInARangeThatWasGivenUpMayBeTheOldHistorys) {
@@ -58,18 +56,24 @@ TEST_F(SeamBoundsTest, AnElectionInARangeThatWasGivenUpMayBeTheOldHistorys) {
   EXPECT_EQ(bounds_of(restored_to(1)), SeamBounds{{900}});
   EXPECT_EQ(bounds_of(restored_to(3)), SeamBounds{end_of(chain.sealed[3]) + 2});
   // Unless that history's head lists its elections.
-  EXPECT_EQ(bounds_of(restored_to(1), {.epochs = restored_to(1).epochs}), SeamBounds{{900}});
-  EXPECT_EQ(bounds_of(restored_to(1), {.epochs = {chain.epochs[0]}}),
-            SeamBounds{end_of(chain.sealed[1]) + 2});
+  EXPECT_EQ(bounds_of(restored_to(1), restored_to(1).epochs), SeamBounds{{900}});
+  EXPECT_EQ(bounds_of(restored_to(1), {chain.epochs[0]}), SeamBounds{end_of(chain.sealed[1]) + 2});
 }
 
-TEST_F(SeamBoundsTest, AHistoryThatWasEndedMayHaveRunUntilTheRuling) {
+TEST_F(SeamBoundsTest, AHistoryThatWasEndedMayHaveRunUntilItsLastStart) {
   node.offer(chain.sealed);
   ASSERT_EQ(node.start_lineage({.old_last = node.store->position(),
                                 .lineage = chain.lineage(),
                                 .shared_through = end_of(chain.sealed[1])}),
             ok());
-  EXPECT_EQ(bounds_of(restored_to(4)), (SeamBounds{{900}, true}));
+  Manifest returned = restored_to(4);
+  EXPECT_EQ(bounds_of(returned), SeamBounds{end_of(chain.sealed[4]) + 2});
+  returned.epochs.push_back({{801}, 7, {{800}, 1}});
+  returned.landmarks = {{{810}, 1}};
+  EXPECT_EQ(bounds_of(returned), (SeamBounds{{810}, true}));
+  returned.epochs.resize(1);
+  returned.landmarks = {chain.sealed[4]->header().last.landmark()};
+  EXPECT_EQ(bounds_of(returned), (SeamBounds{{900}, true}));
   EXPECT_EQ(bounds_of(restored_to(1)), SeamBounds{end_of(chain.sealed[1]) + 2});
 }
 

@@ -53,7 +53,7 @@ std::vector<Landmark> landmarks_in(const Manifest& manifest) {
 }
 
 Successor successor_of_fork(const OfficeStore& store, const Manifest& rival, const Parting& parting,
-                            const OldHistory& old) {
+                            const std::vector<Epoch>& old_epochs) {
   const Position seal = last_shared_seal(rival, parting);
   Successor successor{.facts = {.lineage = rival.lineage,
                                 .new_after = std::max(seal, rival.kept_after.position),
@@ -61,7 +61,7 @@ Successor successor_of_fork(const OfficeStore& store, const Manifest& rival, con
                                 .shared_era = parting.era,
                                 .log_time = rival.log_time},
                       .rival = descent_of(rival)};
-  place_seam(store, rival, parting, old, successor.facts);
+  place_seam(store, rival, parting, old_epochs, successor.facts);
   successor.parting_unseen =
       parting.unseen_after.value_or(kNoEnd) < successor.facts.doubted_through;
   close_seam_in_lost_file(rival, parting, successor.facts);
@@ -74,7 +74,7 @@ Successor successor_of_fork(const OfficeStore& store, const Manifest& rival, con
       std::ranges::copy(eras[--era].epochs, std::back_inserter(left_behind));
     } while (era > 0 && storage::goes_on_past_a_gap(store.breaks()[era - 1]));
   }
-  std::ranges::copy(old.epochs, std::back_inserter(left_behind));
+  std::ranges::copy(old_epochs, std::back_inserter(left_behind));
   // The rival's earlier epochs may be among these. Its files of those times are replays anyway.
   for (const Epoch& epoch : left_behind) {
     if (rival.epochs.empty() || epoch != rival.epochs.back()) {

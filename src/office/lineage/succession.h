@@ -2,7 +2,6 @@
 #pragma once
 
 #include "office/cluster/report.h"
-#include "office/lineage/seam_bounds.h"
 #include "store/office_store.h"
 
 namespace weir::office {
@@ -14,9 +13,10 @@ Descent descent_of(const Manifest& manifest);
 // Every boundary that it names.
 std::vector<Landmark> landmarks_in(const Manifest& manifest);
 
-// For a plant with another history, given what its landmarks show.
+// For a plant with another history, given what its landmarks show. `old_epochs` as for
+// `place_seam`.
 Successor successor_of_fork(const OfficeStore& store, const Manifest& rival, const Parting& parting,
-                            const OldHistory& old);
+                            const std::vector<Epoch>& old_epochs);
 
 // A wall time before which that plant saved nothing of its own, if its manifest can tell one.
 std::optional<int64_t> beginning_of(const Manifest& rival, const Parting& parting,

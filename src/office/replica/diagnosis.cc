@@ -101,15 +101,14 @@ ChainAlarm lost_alarm(const Store& store, const Manifest& manifest, const Gap& g
 }
 
 ChainAlarm fork_alarm(const std::string& source, const Fork& fork) {
-  return {
-      {"forked",
-       fmt::format("another history has claimed {} since {}: {}", source,
-                   format_second(fork.found_ns), fork.evidence),
-       fmt::format(
-           "Find out whether the plant was rebuilt, restored or cloned, and leave one "
-           "running. Then follow the new history with `weir source new-lineage {0} --reason ...`, "
-           "or keep the old one with `weir source dismiss-fork {0} --reason ...`.",
-           source)}};
+  return {{"forked",
+           fmt::format("another history has claimed {} since {}: {}", source,
+                       format_second(fork.found_ns), fork.evidence),
+           fmt::format("Find out whether the plant was rebuilt, restored or cloned, and leave one "
+                       "running. Then follow the new history with `weir source new-lineage {0} "
+                       "--order ... --reason ...`, "
+                       "or keep the old one with `weir source dismiss-fork {0} --reason ...`.",
+                       source)}};
 }
 
 ChainAlarm silence_alarm(const std::string& source, const ManifestTracker& hearing,

@@ -351,6 +351,10 @@ void Replica::take(OldExport file, OldImport::Done done) {
     };
     if (reply.ok() && reply->leaves_some_out)
       reply->leaves_some_out = !std::ranges::all_of(spans, is_kept);
+    const auto is_gone = [this](const SpanQuestion& one) {
+      return histories_.was_discarded(one.span);
+    };
+    if (reply.ok()) reply->was_discarded = std::ranges::any_of(spans, is_gone);
     done(std::move(reply));
   });
 }
