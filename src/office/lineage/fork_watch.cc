@@ -62,7 +62,7 @@ Head& ForkWatch::add(SignedHead signed_head) {
                        shared.position > parted_by();
   const bool is_new = shared != signed_head.manifest.head.landmark();
   Head& head = heads_.add(std::move(signed_head));
-  if (is_new && !goes_on && !head.is_aside) head.may_be_ended = is_in_an_ended_era(head.epoch());
+  if (is_new && !goes_on && !head.is_aside) head.may_be_ended = may_have_been_ended(head);
   stand(head);
   return head;
 }
@@ -80,6 +80,14 @@ bool ForkWatch::is_in_an_ended_era(uint64_t epoch) const {
     if (std::ranges::count(eras[era].epochs, epoch, &Epoch::id) > 0) return true;
   }
   return false;
+}
+
+// A head that stands for a run of spans has no epoch that a ruling could retire. It may outlast the
+// ruling on a node that was away.
+bool ForkWatch::may_have_been_ended(const Head& head) const {
+  if (head.epoch() != 0) return is_in_an_ended_era(head.epoch());
+  return std::ranges::any_of(record_.breaks,
+                             [](const BreakRecord& one) { return one.followed.has_value(); });
 }
 
 // Of the last ruling that followed another history.
@@ -301,7 +309,7 @@ void ForkWatch::heed_rulings() {
     for (Head& head : heads_.all()) {
       head.parting.reset();
       head.checked.reset();
-      head.may_be_ended = is_in_an_ended_era(head.epoch());
+      head.may_be_ended = may_have_been_ended(head);
     }
   }
   for (Head& head : heads_.all()) {

@@ -118,6 +118,7 @@ class ForkWatch {
   std::vector<Descent> headless_ends(const std::function<bool(const TreeSpan&)>& counts) const;
   bool is_retired(uint64_t epoch, Position head) const;
   bool is_in_an_ended_era(uint64_t epoch) const;
+  bool may_have_been_ended(const Head& head) const;
   Position parted_by() const;
   bool parts_in_a_gap(const Head& head) const;
   void stand(Head& head);

@@ -139,7 +139,7 @@ void ForkWatch::note(Head& head, HeadFinding finding) {
   const bool shares_an_earlier_era =
       (run == nullptr || !run->is_of_followed) && parting.era < store_.breaks().size() &&
       parting.shared.position > store_.shared_with_newest(parting.era);
-  head.is_ended = shares_an_earlier_era && is_in_an_ended_era(head.epoch()) &&
+  head.is_ended = shares_an_earlier_era && may_have_been_ended(head) &&
                   (parting.shared == head.tip() || parting.shared.position > parted_by());
   head.may_be_ended &= !head.is_ended && head.checked->first != head.tip();
   // Reads stop at a gap in an earlier era, so they say nothing of the newest.
