@@ -69,7 +69,9 @@ std::vector<Stored> plan_compaction(const Era& era, const StoreOptions& options,
     for (const auto& [last, entry] : era.entries()) {
       const SpanHeader& header = entry.stored.header();
       if (last > era.sealed().position() || header.seals_after + margin > era.sealed().seals) break;
-      if (entry.damaged || entry.stored.cold || !header.closes_seal() ||
+      // After a break, the first file may begin before its era, which takes no merger of that.
+      const bool reaches_back = header.after.position < era.floor().position();
+      if (entry.damaged || entry.stored.cold || !header.closes_seal() || reaches_back ||
           entry.stored.range().overlaps(left_alone)) {
         run.clear();
         continue;
