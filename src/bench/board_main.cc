@@ -9,7 +9,6 @@
 
 #include <ctime>
 #include <future>
-#include <semaphore>
 #include <thread>
 
 #include "base/await.h"
@@ -88,14 +87,14 @@ void feed(std::deque<BenchNode>& nodes, const Seed& seed) {
 
 std::vector<Duration> read_until(Node& node, Duration end) {
   std::vector<Duration> times;
-  std::binary_semaphore passed(0);
   while (monotonic_now() < end) {
     const Duration began = monotonic_now();
-    node.pass_barrier([&](const Result<BoardPtr>& board) {
-      if (!board.ok()) fmt::print("{}\n", message_of(board.status()));
-      passed.release();
+    std::promise<Status> passed;
+    std::future<Status> outcome = passed.get_future();
+    node.pass_barrier([passed = std::move(passed)](const Result<BoardPtr>& board) mutable {
+      passed.set_value(board.status());
     });
-    passed.acquire();
+    if (const Status status = outcome.get(); !status.ok()) fmt::print("{}\n", message_of(status));
     times.push_back(monotonic_now() - began);
   }
   return times;

@@ -35,15 +35,14 @@ enum class Standing : uint8_t {
 };
 
 // A statement refuses a chain that is not `shown`. Otherwise it scans any one replica that is
-// whole, has applied `ruling` and has `point`, from `floor` exactly up to `point`.
+// whole, has applied `ruling` and has `point`, exactly up to `point`.
 struct Chain {
   std::string name;
   std::vector<NodeName> replicas;  // those whose reports count, with any that are joining
   uint64_t ruling = 0;             // under one ruling, each point extends the one before it
   Point point;
   Standing standing = Standing::shown;
-  // All up to here has expired. A replica may drop it once this board has passed a barrier.
-  Position floor;
+
   Position asked;  // the clerk wants each replica's hash here, to compare their histories
 
   bool operator==(const Chain&) const = default;

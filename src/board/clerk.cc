@@ -19,7 +19,7 @@ void check_chains_follow(const Chains& next, const Chains& last) {
     if (place >= last.size()) return;
     const Chain& before = last[place];
     const Chain& after = next[place];
-    WEIR_CHECK(after.ruling >= before.ruling && after.floor >= before.floor);
+    WEIR_CHECK(after.ruling >= before.ruling);
     if (after.ruling > before.ruling) return;
     WEIR_CHECK(after.point.position > before.point.position || after.point.is_at(before.point));
     WEIR_CHECK(after.point.through_ns >= before.point.through_ns);

@@ -33,7 +33,7 @@ class Core {
 
   const Keeper& keeper() const { return keeper_; }
   const Barrier& barrier() const { return barrier_; }
-  const Reporter& reporter() const { return reporter_; }
+
   // Null unless it is clerk, or would be.
   const Desk* desk() const { return desk_ ? &*desk_ : nullptr; }
   bool may_edit() const;

@@ -23,7 +23,7 @@ std::optional<Delta::NewDirectory> directory_change(const Directory& from, const
 
 bool differs_only_in_point(const Chain& one, const Chain& other) {
   return one.replicas == other.replicas && one.ruling == other.ruling &&
-         one.standing == other.standing && one.floor == other.floor && one.asked == other.asked;
+         one.standing == other.standing && one.asked == other.asked;
 }
 
 }  // namespace

@@ -15,12 +15,13 @@ Status apply(const ChainEdit& edit, Chains& chains) {
       Nodes(chain.replicas.begin(), chain.replicas.end()).size() < chain.replicas.size()) {
     return invalid("{} needs replicas, each on a node of its own", edit.name);
   }
-  chain.floor = std::max(chain.floor, edit.floor);
-  if (edit.ruled_point) {
-    ++chain.ruling;
+  if (edit.point && edit.ruling <= chain.ruling)
+    return invalid("only a ruling may move the point of {}", edit.name);
+  chain.ruling = std::max(chain.ruling, edit.ruling);
+  if (edit.point) {
     // A ruling that keeps an unknown point does not make it known.
-    if (!edit.ruled_point->is_at(chain.point)) chain.standing = Standing::shown;
-    chain.point = *edit.ruled_point;
+    if (!edit.point->is_at(chain.point)) chain.standing = Standing::shown;
+    chain.point = *edit.point;
     chain.asked = {};
   }
   chains.set(place, std::move(chain));

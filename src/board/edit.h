@@ -9,10 +9,10 @@ namespace weir::board {
 struct ChainEdit {
   std::string name;  // a chain that the board lacks is added
   std::optional<std::vector<NodeName>> replicas;
-  // Raises the chain's ruling, and gives the point that all later ones must lead through. That is
-  // the present point, unless an operator has set rows or a `complete_through` aside.
-  std::optional<Point> ruled_point;
-  Position floor;  // it never falls
+  uint64_t ruling = 0;  // it never falls
+  // Only with a higher ruling: the point that all later ones must lead through, if an operator has
+  // set rows or a `complete_through` aside.
+  std::optional<Point> point;
 };
 
 struct Edit {

@@ -21,6 +21,7 @@ Node::Node(Environment environment, Options options)
       runtime_(environment.runtime),
       options_(std::move(options)),
       storage_(environment.fs, options_.folder),
+      queue_(options_.barrier_timeout),
       timer_(runtime_) {}
 
 Result<std::unique_ptr<Node>> Node::open(Environment environment, Options options) {
@@ -51,23 +52,7 @@ void Node::start(const std::optional<Seed>& seed, Listener listener) {
 }
 
 void Node::pass_barrier(Callback<Result<BoardPtr>> done) {
-  {
-    const std::lock_guard lock(mutex_);
-    arrivals_.push_back(std::move(done));
-    if (std::exchange(will_take_arrivals_, true)) return;
-  }
-  runtime_.dispatch([this] { turn(); });
-}
-
-// While a passage is under way, those who come need not trouble the loop: its end takes them in.
-void Node::take_arrivals() {
-  const std::lock_guard lock(mutex_);
-  for (auto& done : arrivals_) {
-    waiting_.push_back({std::move(done), core_ ? core_->request_barrier() : 0,
-                        runtime_.now() + (core_ ? options_.barrier_timeout : 0s)});
-  }
-  arrivals_.clear();
-  will_take_arrivals_ = !waiting_.empty();
+  if (queue_.add(std::move(done))) runtime_.dispatch([this] { turn(); });
 }
 
 void Node::report(const std::string& chain, Report report) {
@@ -82,7 +67,6 @@ void Node::edit(Planner planner, Callback<Result<BoardPtr>> done) {
 }
 
 void Node::doubt_disk() {
-  if (!core_) return;
   core_->doubt(draw_boot(), runtime_.now());
   turn_soon();
 }
@@ -90,7 +74,6 @@ void Node::doubt_disk() {
 void Node::set_ailing(bool is_ailing) { is_ailing_ = is_ailing; }
 
 bool Node::prepare_to_stop() {
-  if (!core_) return true;
   core_->prepare_to_stop();
   turn_soon();
   const Keepers& keepers = core_->best()->keepers();
@@ -106,7 +89,6 @@ void Node::override_quorum(Nodes survivors) {
 }
 
 Node::State Node::state() const {
-  if (!core_) return {};
   State state{core_->keeper().is_open(), core_->desk() != nullptr && core_->desk()->is_in_office(),
               core_->hears_clerk(runtime_.now()), disk_};
   for (const auto& [node, heard_at] : core_->strangers()) {
@@ -122,33 +104,38 @@ void Node::turn_soon() {
 
 void Node::turn() {
   turns_again_ = true;
-  if (std::exchange(is_turning_, true)) return;
+  if (!core_ || std::exchange(is_turning_, true)) return;
+  Duration next = Duration::max();
   while (std::exchange(turns_again_, false)) {
-    take_arrivals();
-    if (core_) {
-      const bool hangs = writing_since_ && runtime_.now() - *writing_since_ > kDiskHangsAfter;
-      core_->set_unfit(is_ailing_ || hangs || !disk_.ok());
-      send(core_->advance(runtime_.now()));
-      write();
-      tell_listener();
-    }
-    turns_again_ |= advance_edits();
-    end_barriers();
+    const Duration now = runtime_.now();
+    const bool hangs = writing_since_ && now - *writing_since_ > kDiskHangsAfter;
+    core_->set_unfit(is_ailing_ || hangs || !disk_.ok());
+    Turn turn = core_->advance(now);
+    next = turn.wake_at;
+    send(std::move(turn.mail));
+    write();
+    tell_listener();
+    const bool has_edited = advance_edits();
+    if (queue_.advance(*core_, now, next) || has_edited) turns_again_ = true;
   }
   is_turning_ = false;
+  wake_at(next);
 }
 
-void Node::send(Turn turn) {
-  for (Outgoing& outgoing : turn.mail) {
+void Node::send(std::vector<Outgoing> mail) {
+  for (Outgoing& outgoing : mail) {
     const std::string bytes = encode(Envelope{core_->office(), std::move(outgoing.message)});
     for (const NodeName& to : outgoing.to) environment_.transport.send(to, kChannel, bytes);
   }
-  // A timer that is set too early only costs a turn, and setting one for each passage costs more.
-  if (turn.wake_at >= timer_at_) return;
-  timer_at_ = turn.wake_at;
-  timer_.set(timer_at_ - turn.now, [this] {
+}
+
+// A timer that is set too early only costs a turn, and setting one for each passage costs more.
+void Node::wake_at(Duration time) {
+  if (time >= timer_at_) return;
+  timer_at_ = time;
+  timer_.set(time - runtime_.now(), [this] {
     timer_at_ = Duration::max();
-    this->turn();
+    turn();
   });
 }
 
@@ -183,11 +170,10 @@ void Node::tell_listener() {
 bool Node::advance_edits() {
   while (!edits_.empty()) {
     Editing& first = edits_.front();
-    const Desk* desk = core_ ? core_->desk() : nullptr;
+    const Desk* desk = core_->desk();
     Status failure;
     if (first.proposed && core_->has_settled(*first.proposed)) {
-      waiting_.push_back({std::move(first.done), core_->request_barrier(),
-                          runtime_.now() + options_.barrier_timeout});
+      queue_.add(std::move(first.done));
       edits_.pop_front();
       return true;
     }
@@ -212,22 +198,6 @@ bool Node::advance_edits() {
     done(failure);
   }
   return false;
-}
-
-void Node::end_barriers() {
-  while (!waiting_.empty()) {
-    const bool has_passed = core_ && waiting_.front().passage <= core_->barrier().ended();
-    if (!has_passed && runtime_.now() < waiting_.front().deadline) return;
-    auto done = std::move(waiting_.front().done);
-    waiting_.pop_front();
-    turns_again_ |= waiting_.empty();
-    if (has_passed) {
-      done(core_->barrier().board());
-    } else {
-      done(unavailable("{} reaches too few of the office's keepers to tell what it may show",
-                       environment_.transport.self()));
-    }
-  }
 }
 
 }  // namespace weir::board

@@ -11,11 +11,11 @@
 #include <atomic>
 #include <deque>
 #include <memory>
-#include <mutex>
 
 #include "base/environment.h"
 #include "base/timer.h"
 #include "board/core.h"
+#include "board/queue.h"
 #include "board/storage.h"
 
 namespace weir::board {
@@ -48,9 +48,9 @@ class Node {
 
   // What `open` has found. It may be old, or never have been settled.
   const BoardPtr& found() const { return found_.board; }
-  // The node takes no part before this. `seed` counts only if it has no board from a clerk.
+  // The node takes no part before this, and only the methods for any thread may be called. `seed`
+  // counts only if it has no board from a clerk.
   void start(const std::optional<Seed>& seed, Listener listener);
-  bool is_started() const { return core_.has_value(); }
 
   // From any thread that holds no lock which a task takes. `done` runs on the loop, and must be
   // quick. Its board is no older than that of any barrier, on any node, that had ended before this
@@ -60,10 +60,10 @@ class Node {
   // give just that one, so a statement may begin its scan with it, and check afterward.
   BoardPtr latest() const { return latest_.load(); }
 
-  // Call it when the replica has synced more, has applied a ruling or has become whole, and when
-  // the listener finds that `report_of(chain)->is_silent_on` the chain.
+  // Call it when the replica has synced more, has applied a ruling or has become whole. Call it
+  // also
+  // when the board gets a `point` or `asked` that the last report omits, or a point that it lacks.
   void report(const std::string& chain, Report report);
-  const Report* report_of(const std::string& chain) const { return core_->reporter().find(chain); }
 
   // For the clerk. `done` gets a board with the edit, once every later statement will see it. After
   // `unavailable`, the edit may yet take effect.
@@ -84,11 +84,6 @@ class Node {
   State state() const;
 
  private:
-  struct Waiting {
-    Callback<Result<BoardPtr>> done;
-    uint64_t passage = 0;
-    Duration deadline{};
-  };
   struct Editing {
     Planner planner;
     Callback<Result<BoardPtr>> done;
@@ -98,14 +93,14 @@ class Node {
   Node(Environment environment, Options options);
 
   uint64_t draw_boot();
-  void take_arrivals();
+
   void turn();
   void turn_soon();
-  void send(Turn turn);
+  void send(std::vector<Outgoing> mail);
+  void wake_at(Duration time);
   void write();
   void tell_listener();
   bool advance_edits();
-  void end_barriers();
 
   Environment environment_;
   Runtime& runtime_;
@@ -117,11 +112,7 @@ class Node {
   BoardPtr told_ = blank_board();
   std::atomic<BoardPtr> latest_{blank_board()};
 
-  std::mutex mutex_;  // for the next two
-  std::vector<Callback<Result<BoardPtr>>> arrivals_;
-  bool will_take_arrivals_ = false;
-
-  std::deque<Waiting> waiting_;
+  Queue queue_;
   std::deque<Editing> edits_;
   Timer timer_;
   Duration timer_at_ = Duration::max();

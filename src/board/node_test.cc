@@ -61,6 +61,25 @@ TEST(Node, WaitingStatementsShareTheirQuestions) {
   EXPECT_EQ(questions, 3);
 }
 
+TEST(Node, ABusyNodeGathersItsStatementsAndALoneOneNeverWaits) {
+  TestOffice office({.write_every = 0s});
+  office.settle();
+  office.network.faults = {.delay_min = 50us, .delay_max = 50us};
+  size_t questions = 0;
+  count_messages<Ask>(office, questions);
+  for (int statement = 0; statement < 1000; ++statement) {
+    office.begin_read(2, [](const Result<BoardPtr>& board) { EXPECT_TRUE(board.ok()); });
+    office.scheduler.run_for(30us);
+  }
+  EXPECT_LT(questions, 3 * 100);
+  office.scheduler.run_for(5ms);
+  for (int statement = 0; statement < 10; ++statement) {
+    const Duration began = office.scheduler.now();
+    ASSERT_TRUE(office.read(2).ok());
+    EXPECT_EQ(office.scheduler.now() - began, 100us);
+  }
+}
+
 TEST(Node, AKeepersDeathDelaysOneStatementByMilliseconds) {
   TestOffice office({});
   office.settle();
@@ -117,6 +136,21 @@ TEST(Node, FullDisksStillTakeAPowerCutAndACommand) {
     office.restart(node);
   }
   EXPECT_TRUE(office.serves_within(5s));
+}
+
+TEST(Node, FormerKeepersStayUntilTheJointBoardHasPassedABarrier) {
+  TestOffice office({.nodes = 7});
+  office.settle();
+  office.network.tap = [](std::string_view, std::string& message) {
+    const Message sent = decode_envelope(message).value().message;
+    if (std::holds_alternative<Shown>(sent)) message = "lost";
+  };
+  office.cut_power(office.clerk() == 1 ? 2 : 1);
+  office.scheduler.run_for(15s);
+  EXPECT_EQ(keepers_of(office).size(), 7);
+  office.network.tap = nullptr;
+  office.scheduler.run_for(1s);
+  EXPECT_EQ(keepers_of(office).size(), 6);
 }
 
 TEST(Node, AKeeperWhoseDiskFailsIsReplaced) {

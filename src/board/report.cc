@@ -1,27 +1,22 @@
 #include "board/report.h"
 
-#include <algorithm>
-
 namespace weir::board {
 
-const Point* Report::at(Position position) const {
-  const auto found = std::ranges::find(points, position, &Point::position);
-  return found == points.end() ? nullptr : &*found;
+std::optional<uint64_t> Report::hash_at(Position position) const {
+  if (position == Position{}) return 0;
+  for (const Point& point : points) {
+    if (point.position == position) return point.hash;
+  }
+  for (const auto& [at, hash] : passed) {
+    if (at == position) return hash;
+  }
+  return std::nullopt;
 }
 
-bool Report::has(const Point& point) const {
-  if (point.position == Position{}) return true;
-  const Point* own = at(point.position);
-  return own != nullptr && own->is_at(point);
-}
+bool Report::has(const Point& point) const { return hash_at(point.position) == point.hash; }
 
-bool Report::is_silent_on(const Chain& chain) const {
-  const auto omits = [&](Position position) {
-    return chain.floor < position && position < tip().position && at(position) == nullptr;
-  };
-  const bool can_scan = is_whole && has(chain.point);
-  return ruling != chain.ruling || omits(chain.point.position) || omits(chain.asked) ||
-         (!can_scan && knew != chain.point.position);
+bool Report::omits(Position position) const {
+  return floor < position && position < tip().position && !hash_at(position);
 }
 
 }  // namespace weir::board

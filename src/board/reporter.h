@@ -8,14 +8,12 @@ namespace weir::board {
 class Reporter {
  public:
   void set(const std::string& chain, Report report) {
-    if (const Report* held = find(chain); held != nullptr && *held == report) return;
+    if (const auto held = reports_.find(chain); held != reports_.end() && held->second == report)
+      return;
     reports_[chain] = std::move(report);
     changed_.insert(chain);
   }
-  const Report* find(const std::string& chain) const {
-    const auto found = reports_.find(chain);
-    return found == reports_.end() ? nullptr : &found->second;
-  }
+
   void send_all_again() { sends_all_ = true; }
 
   bool has_news() const { return sends_all_ || !changed_.empty(); }

@@ -22,8 +22,7 @@ class StorageTest : public testing::Test {
       edit = {share(std::string(chance_.below(9000), 'd')), chance_.chance(0.2)};
     if (chance_.chance(0.1))
       edit.members = Members{{"a", {}}, {std::to_string(chance_.below(9)), {"zone"}}};
-    edit.chains = {
-        {fmt::format("s{}", chance_.below(100)), {{"a", "b"}}, {}, Position{chance_.below(9)}}};
+    edit.chains = {{fmt::format("s{}", chance_.below(100)), {{"a", "b"}}, chance_.below(9)}};
     WEIR_CHECK(apply(edit, draft).ok());
     for (int count = 0; count < 5; ++count) {
       const size_t place = chance_.below(draft.chains.size());

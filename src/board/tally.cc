@@ -7,13 +7,12 @@ namespace {
 
 // A history need not lead through rows that have expired. It cannot, if a gap has expired too.
 bool leads_through_point(const Report& report, const Chain& chain) {
-  return report.has(chain.point) ||
-         (chain.point.position <= chain.floor && chain.point.position < report.tip().position);
+  return report.has(chain.point) || (chain.point.position <= report.floor);
 }
 
 // An earlier report may be from before the replica had the point.
 bool cannot_scan(const Report& report, const Chain& chain) {
-  return report.knew == chain.point.position &&
+  return report.knew == chain.point.position && !report.omits(chain.point.position) &&
          !(report.is_whole && leads_through_point(report, chain));
 }
 
@@ -71,12 +70,15 @@ bool Tally::advance(Chains& chains) {
 // now, so the first point must take in all that any replica came with.
 bool Tally::is_inherited_by(const Point& point, const Heard& heard, const Reports& reports) {
   if (heard.first_tip.position == Position{}) return true;
-  return std::ranges::any_of(heard.report.points, [&](const Point& link) {
+  if (heard.report.has(point)) return heard.first_tip.position <= point.position;
+  const auto is_link = [&](const Point& link) {
     return heard.first_tip.position <= link.position && link.position <= point.position &&
            std::ranges::any_of(reports, [&](const Heard* other) {
-             return other->report.has(point) && other->report.has(link);
+             return other->report.has(point) &&
+                    (other->report.has(link) || link.position <= other->report.floor);
            });
-  });
+  };
+  return std::ranges::any_of(heard.report.points, is_link);
 }
 
 Chain Tally::judge(Chain chain, const Reports& reports) {
@@ -138,7 +140,7 @@ Position Tally::next_question(const Chain& chain, const Reports& reports) {
   };
   const auto is_open = [&](Position position) {
     return reach(position) >= 2 && std::ranges::any_of(reports, [&](const Heard* one) {
-             return one->report.tip().position > position && one->report.at(position) == nullptr;
+             return one->report.omits(position);
            });
   };
   const bool stands = chain.asked > chain.point.position && reach(chain.asked) >= 2;

@@ -73,11 +73,14 @@ TEST_F(TallyTest, ReplicasThatNameNoCommonPointAreAsked) {
   hear("a", {point(10), point(90)});
   hear("b", {point(10), point(40)});
   EXPECT_EQ(chain().asked, Position{40});
-  EXPECT_TRUE((Report{0, true, {point(10), point(90)}}.is_silent_on(chain())));
+  EXPECT_TRUE((Report{0, true, {point(10), point(90)}}.omits(chain().asked)));
   // The question stands while the one that is behind moves on.
   hear("b", {point(10), point(40), point(50)});
   EXPECT_EQ(chain().asked, Position{40});
-  EXPECT_EQ(hear("a", {point(10), point(40), point(90)}), 40);
+  tally_.record("a", "s",
+                {0, true, {point(10), point(90)}, Position{10}, {{Position{40}, point(40).hash}}});
+  tally_.advance(chains_);
+  EXPECT_EQ(chain().point, point(40));
 }
 
 TEST_F(TallyTest, TimeGoesOnWithoutRowsAndNeverBack) {
@@ -92,7 +95,9 @@ TEST_F(TallyTest, TimeGoesOnWithoutRowsAndNeverBack) {
 TEST_F(TallyTest, AGapThatHasExpiredIsPassedOnlyOnceThePointHasToo) {
   hear("a", {point(30)});
   EXPECT_EQ(hear("b", {point(30)}), 10);
-  edit([](Chain& chain) { chain.floor = Position{20}; });
+  for (const char* node : {"a", "b"})
+    tally_.record(node, "s", {0, true, {point(30)}, Position{10}, {}, Position{20}});
+  tally_.advance(chains_);
   EXPECT_EQ(chain().point.position, Position{30});
 }
 

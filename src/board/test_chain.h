@@ -22,6 +22,7 @@ class ModelChain {
     uint64_t ruling = 0;
     bool is_whole = true;
     int64_t quiet_ns = 0;  // heartbeats since the tip
+    uint64_t floor = 0;
   };
 
   ModelChain(fake::Scheduler& chance, uint64_t fork_at) : chance_(chance), fork_at_(fork_at) {}
@@ -67,23 +68,29 @@ class ModelChain {
 
   // It names few points, so that the clerk must often ask.
   Report report_of(const Replica& replica, const Chain& chain) {
-    std::set<uint64_t> positions{chain.point.position.value, chain.asked.value, replica.tip};
-    if (chance_.chance(0.5)) positions.insert(chance_.below(replica.tip + 1));
     Report report{replica.ruling, replica.is_whole, {}, chain.point.position};
-    for (const uint64_t position : positions) {
-      const bool has_expired = position <= chain.floor.value && position < replica.tip;
-      if (position > replica.tip || has_expired) continue;
+    report.floor = Position{std::min({replica.floor, replica.tip, fork_at_})};
+    std::set<uint64_t> stood_at{replica.tip};
+    if (chance_.chance(0.5)) stood_at.insert(chance_.below(replica.tip + 1));
+    if (chain.asked.value < replica.tip && chance_.chance(0.7)) stood_at.insert(chain.asked.value);
+    for (const uint64_t position : stood_at) {
       Point point = point_at(position, replica.follows_b);
       if (position == replica.tip)
         point.through_ns = point.through_ns.value_or(0) + replica.quiet_ns;
-      report.points.push_back(point);
+      if (position == replica.tip || point.position > report.floor) report.points.push_back(point);
+    }
+    for (const Position position : {chain.point.position, chain.asked}) {
+      if (report.omits(position))
+        report.passed.emplace_back(position, point_at(position.value, replica.follows_b).hash);
     }
     return report;
   }
 
   ChainEdit next_ruling(const Chain& chain) const {
-    const bool goes_back = chain.ruling + 1 == kRulingForB && chain.point.position.value > fork_at_;
-    return {.name = chain.name, .ruled_point = goes_back ? point_at(fork_at_, true) : chain.point};
+    ChainEdit edit{.name = chain.name, .ruling = chain.ruling + 1};
+    if (edit.ruling == kRulingForB && chain.point.position.value > fork_at_)
+      edit.point = point_at(fork_at_, true);
+    return edit;
   }
 
  private:

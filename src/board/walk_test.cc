@@ -215,6 +215,8 @@ class Walk {
     const bool is_placed = std::ranges::count(chain->replicas, machine.name) > 0;
     if (!is_placed && replica.tip == 0) replica.is_whole = false;
     if (is_calm_ || chance_.chance(0.6)) model_.heed(replica, *chain);
+    if (chance_.chance(0.02))
+      replica.floor = std::max(replica.floor, chance_.below(replica.tip + 1));
     if (is_placed && chance_.chance(0.1)) replica.is_whole = true;
     // While the chain is inherited, its replicas agree: a fork then needs a person.
     const bool may_fork = chain->standing != Standing::inherited;
@@ -231,9 +233,7 @@ class Walk {
     const uint64_t draw = chain.standing == Standing::inherited ? 9 : chance_.below(10);
     if (draw == 0) {
       edit.chains = {model_.next_ruling(chain)};
-    } else if (draw == 1) {
-      const uint64_t floor = chance_.below(std::min(kForkAt, chain.point.position.value) + 1);
-      edit.chains = {{.name = kChain, .floor = Position{floor}}};
+
     } else if (draw < 5) {
       edit.chains = {{kChain, next_replicas(chain, machine.core->desk()->tally())}};
     } else if (draw < 8 && changes_members_) {
