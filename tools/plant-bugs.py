@@ -19,7 +19,7 @@ from typing import Any
 ROOT = Path(__file__).resolve().parent.parent
 TREE = ROOT / "build/planted"
 BUILD = TREE / "build/release"
-PROGRAMS = {"log": "consensus_test", "system": "weir_sim"}
+PROGRAMS = {"log": "consensus_test", "board": "board_test", "system": "weir_sim"}
 SWITCH = '[] { static const bool on = !__builtin_strcmp(getenv("WEIR_BUG"), "%s"); return on; }()'
 
 Bug = dict[str, Any]
@@ -51,7 +51,7 @@ def copy_sources() -> None:
 def run_seed(simulation: str, story: str | None, seed: int, bug_name: str) -> str | None:
     """How the seed fails, if it does."""
     command = [str(BUILD / PROGRAMS[simulation])]
-    if simulation == "log":
+    if simulation != "system":
         command += ["--gtest_filter=Simulation.*", "--gtest_brief=1"]
     else:
         command += ["--seed", str(seed), *(["--story", story] if story else [])]
@@ -113,7 +113,8 @@ def main() -> int:
     simulations = [options.only] if options.only else list(PROGRAMS)
     bugs = [
         bug
-        for bug in tomllib.loads((ROOT / "tests/planted_bugs.toml").read_text())["bug"]
+        for path in sorted(ROOT.glob("tests/planted*_bugs.toml"))
+        for bug in tomllib.loads(path.read_text())["bug"]
         if (not options.only or options.only in bug["simulations"])
         and (not options.names or bug["name"] in options.names)
     ]

@@ -43,7 +43,8 @@ struct Chain {
   Point point;
   Standing standing = Standing::shown;
 
-  Position asked;  // the clerk wants each replica's hash here, to compare their histories
+  // The clerk wants each replica's hashes here, to compare their histories. Mostly empty.
+  std::vector<Position> asked;
 
   bool operator==(const Chain&) const = default;
 };

@@ -107,7 +107,7 @@ Chain Tally::judge(Chain chain, const Reports& reports) {
   }
   const bool advances = best.position > chain.point.position;
   if (is_inherited && !advances && !is_agreed(best)) {
-    chain.asked = next_question(chain, sound);
+    chain.asked = next_questions(chain, sound);
     return chain;
   }
   best.through_ns = chain.point.through_ns;
@@ -116,7 +116,7 @@ Chain Tally::judge(Chain chain, const Reports& reports) {
     if (is_inherited) best.through_ns = std::max(best.through_ns, one->first_tip.through_ns);
   }
   chain.point = best;
-  if (!advances) chain.asked = next_question(chain, sound);
+  chain.asked = next_questions(chain, sound);
 
   const auto is_useless = [&](const Heard* one) { return cannot_scan(one->report, chain); };
   const auto can_scan = [&](const Heard* one) {
@@ -131,28 +131,26 @@ Chain Tally::judge(Chain chain, const Reports& reports) {
 }
 
 // Two replicas may both be beyond the point, and name no common one: they are far apart, or their
-// files end in different places. The one that is ahead is then asked about the other's tip. The
-// question only moves forward while two can answer it, so a fork causes no stream of boards.
-Position Tally::next_question(const Chain& chain, const Reports& reports) {
-  const auto reach = [&](Position position) {
-    return std::ranges::count_if(
-        reports, [&](const Heard* one) { return one->report.tip().position >= position; });
-  };
+// files end in different places. The one that is ahead is then asked about the other's tip.
+// Questions stand until they are answered, since a tip may keep moving.
+std::vector<Position> Tally::next_questions(const Chain& chain, const Reports& reports) {
   const auto is_open = [&](Position position) {
-    return reach(position) >= 2 && std::ranges::any_of(reports, [&](const Heard* one) {
-             return one->report.omits(position);
-           });
+    size_t reach = 0;
+    bool is_omitted = false;
+    for (const Heard* one : reports) {
+      reach += one->report.tip().position >= position ? 1 : 0;
+      is_omitted |= one->report.omits(position);
+    }
+    return position > chain.point.position && reach >= 2 && is_omitted;
   };
-  const bool stands = chain.asked > chain.point.position && reach(chain.asked) >= 2;
-  if (stands && is_open(chain.asked)) return chain.asked;
-  std::optional<Position> next;
+  if (std::ranges::any_of(chain.asked, is_open)) return chain.asked;
+  std::set<Position> tips;
   for (const Heard* one : reports) {
     const Position tip = one->report.tip().position;
-    if (tip > (stands ? chain.asked : chain.point.position) && is_open(tip)) {
-      next = std::min(tip, next.value_or(tip));
-    }
+    const bool was_asked = std::ranges::count(chain.asked, tip) > 0;
+    if (tip > chain.point.position && (was_asked || is_open(tip))) tips.insert(tip);
   }
-  return next.value_or(chain.asked);
+  return {tips.begin(), tips.end()};
 }
 
 size_t Tally::whole_copies(const Chain& chain, const NodeName& but) const {

@@ -38,7 +38,7 @@ class Tally {
   Reports reports_on(const Chain& chain, const NodeName& but = {}) const;
   static Chain judge(Chain chain, const Reports& reports);
   static bool is_inherited_by(const Point& point, const Heard& heard, const Reports& reports);
-  static Position next_question(const Chain& chain, const Reports& reports);
+  static std::vector<Position> next_questions(const Chain& chain, const Reports& reports);
 
   absl::flat_hash_map<std::string, std::map<NodeName, Heard>> heard_;
   std::set<std::string> changed_;

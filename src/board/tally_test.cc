@@ -72,11 +72,11 @@ TEST_F(TallyTest, TheOnlyReplicaAdvancesAlone) {
 TEST_F(TallyTest, ReplicasThatNameNoCommonPointAreAsked) {
   hear("a", {point(10), point(90)});
   hear("b", {point(10), point(40)});
-  EXPECT_EQ(chain().asked, Position{40});
-  EXPECT_TRUE((Report{0, true, {point(10), point(90)}}.omits(chain().asked)));
+  EXPECT_EQ(chain().asked, std::vector{Position{40}});
+  EXPECT_TRUE((Report{0, true, {point(10), point(90)}}.omits(Position{40})));
   // The question stands while the one that is behind moves on.
   hear("b", {point(10), point(40), point(50)});
-  EXPECT_EQ(chain().asked, Position{40});
+  EXPECT_EQ(chain().asked, std::vector{Position{40}});
   tally_.record("a", "s",
                 {0, true, {point(10), point(90)}, Position{10}, {{Position{40}, point(40).hash}}});
   tally_.advance(chains_);
@@ -160,7 +160,7 @@ TEST_F(Inherited, AReplicaThatIsStuckFarBehindIsAskedAbout) {
   hear("a", {point(2)});
   hear("b", {point(9)});
   hear("c", {point(9)});
-  EXPECT_EQ(chain().asked, Position{2});
+  EXPECT_EQ(chain().asked, std::vector{Position{2}});
   EXPECT_EQ(hear("b", {point(2), point(9)}), 9);
 }
 

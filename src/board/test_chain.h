@@ -72,14 +72,18 @@ class ModelChain {
     report.floor = Position{std::min({replica.floor, replica.tip, fork_at_})};
     std::set<uint64_t> stood_at{replica.tip};
     if (chance_.chance(0.5)) stood_at.insert(chance_.below(replica.tip + 1));
-    if (chain.asked.value < replica.tip && chance_.chance(0.7)) stood_at.insert(chain.asked.value);
+    for (const Position asked : chain.asked) {
+      if (asked.value < replica.tip && chance_.chance(0.7)) stood_at.insert(asked.value);
+    }
     for (const uint64_t position : stood_at) {
       Point point = point_at(position, replica.follows_b);
       if (position == replica.tip)
         point.through_ns = point.through_ns.value_or(0) + replica.quiet_ns;
       if (position == replica.tip || point.position > report.floor) report.points.push_back(point);
     }
-    for (const Position position : {chain.point.position, chain.asked}) {
+    std::vector<Position> wanted = chain.asked;
+    wanted.push_back(chain.point.position);
+    for (const Position position : wanted) {
       if (report.omits(position))
         report.passed.emplace_back(position, point_at(position.value, replica.follows_b).hash);
     }

@@ -1,0 +1,34 @@
+// The directory as the board carries it. Its entries are those of directory_file.h: a whole
+// directory, and then patches. The board's members, replicas and rulings are derived from it, in
+// the same edit, so the two never differ.
+#pragma once
+
+#include "board/edit.h"
+#include "office/cluster/directory.h"
+
+namespace weir::office {
+
+// What this node brings to the founding: the directory of its settings, of a backup, or of a
+// release without a board. Its voters are the first keepers, since one of them has its last change.
+board::Seed seed_of(const Directory& directory);
+
+// The edit that makes `patch` on `last`, whose directory is `directory`. It is `unavailable` if the
+// patch is for another version, or has a lineage break before a point that the board has reached.
+// The directory goes whole once its patches outweigh it by `patch_bytes_max`.
+Result<board::Edit> edit_of(Patch patch, const Directory& directory, const board::Board& last,
+                            uint64_t patch_bytes_max);
+
+// Follows settled boards, at the cost of what is new in each.
+class BoardDirectory {
+ public:
+  // True if the directory has changed. After an error it is as it was.
+  Result<bool> follow(const board::Board& settled);
+  // The same object for as long as this one lives.
+  const Directory& get() const { return directory_; }
+
+ private:
+  std::vector<SharedBytes> entries_;
+  Directory directory_;
+};
+
+}  // namespace weir::office
