@@ -82,7 +82,7 @@ def test_a_crowd_without_sources_sees_every_source_and_never_less_than_before(st
             named = f"{count} AND source = '{plant.name}'"
             wait_until(lambda: cluster.office[1].sql(named)["rows"] == [[turn]], "the sample")
             answer = cluster.office[0].sql(count)
-            assert answer["rows"] == [[turn]] and set(answer["sources"]) == names
+            assert answer["rows"] == [[turn]] and list(answer["sources"]) == [plant.name]
             assert all(seen["position"] > 0 for seen in answer["sources"].values())
             everywhere = "SELECT source FROM latest WHERE tags['site'] = 'all' ORDER BY 1"
             assert cluster.office[0].sql(everywhere)["rows"] == [[name] for name in sorted(names)]

@@ -57,7 +57,7 @@ def test_every_type_arrives_exactly(shared_cluster):
     answer = shared_cluster.sql("SELECT * FROM samples WHERE db = 'types' ORDER BY field")
     columns = "source db key measurement tags field time time_ns type value int_value text_value"
     assert answer["columns"] == columns.split()
-    assert set(answer["sources"]) == {"s01", "s02"}
+    assert set(answer["sources"]) == {"s01"}
     names = ["s01", "types", r"a\ b,k\,=v\=w,z=1", "a b", {"k,": "v=w", "z": "1"}]
     times = ["1969-12-31T23:59:59.999999Z", -1]
     assert answer["rows"] == [

@@ -27,3 +27,6 @@ target_link_libraries(link_code weir_link)
 
 add_executable(weir_board_bench board_main.cc)
 target_link_libraries(weir_board_bench weir_board weir_net)
+
+add_executable(small_bench small_main.cc)
+target_link_libraries(small_bench weir_sql)

@@ -80,10 +80,13 @@ void AccessLog::Statement::await_noted() const {
 }
 
 uint64_t AccessLog::note_begun(BegunStatements::Line line) {
-  const std::scoped_lock lock(waiting_mutex_);
-  begun_[++last_id_] = std::move(line);
-  has_waiting_.notify_one();
-  return last_id_;
+  std::unique_lock lock(waiting_mutex_);
+  const uint64_t id = ++last_id_;
+  const bool is_first = begun_.empty();
+  begun_[id] = std::move(line);
+  lock.unlock();
+  if (is_first) has_waiting_.notify_one();
+  return id;
 }
 
 // What looks like a secret must not be logged, yet may spell what is read, alone or as a key.
@@ -202,23 +205,27 @@ void AccessLog::add_attempt(const Caller& caller, const std::string& request,
   add(caller, "refusal", {{"request", request}, {"error", message_of(outcome)}});
 }
 
+// Statements wait for their beginnings to be noted, and for nothing else. So lines are gathered.
 void AccessLog::keep_writing(const std::stop_token& stop) {
   std::unique_lock lock(waiting_mutex_);
-  while (has_waiting_.wait(lock, stop, [this] { return has_work(); })) {
+  for (Duration lines_due_at{}; has_waiting_.wait(lock, stop, [this] { return has_work(); });) {
     has_waiting_.wait_for(lock, stop, kWriteEvery,
                           [this] { return is_closing_ || !begun_.empty(); });
+    const bool with_lines = is_closing_ || stop.stop_requested() || monotonic_now() >= lines_due_at;
+    if (with_lines) lines_due_at = monotonic_now() + kWriteEvery;
     lock.unlock();
-    write_waiting();
+    write_waiting(with_lines);
     lock.lock();
   }
 }
 
-void AccessLog::write_waiting() {
+void AccessLog::write_waiting(bool with_lines) {
   const std::scoped_lock writing(files_mutex_);
   std::unique_lock lock(waiting_mutex_);
-  const auto waiting = std::exchange(waiting_, {});
+  const auto waiting = with_lines ? std::exchange(waiting_, {}) : decltype(waiting_)();
   const BegunStatements::Lines begun = std::exchange(begun_, {});
-  const std::vector<uint64_t> ended = std::exchange(ended_, {});
+  const std::vector<uint64_t> ended =
+      with_lines ? std::exchange(ended_, {}) : std::vector<uint64_t>();
   const uint64_t last_id = last_id_;
   writing_since_ = monotonic_now();
   lock.unlock();
@@ -241,8 +248,9 @@ void AccessLog::write_waiting() {
   lock.lock();
   writing_since_.reset();
   noted_through_id_ = last_id;
-  has_noted_.notify_all();
   if (!waiting.empty()) written_ = written;
+  lock.unlock();
+  has_noted_.notify_all();
 }
 
 std::string AccessLog::path_of(const std::string& token, uint64_t number) const {
@@ -322,7 +330,7 @@ Status AccessLog::make_room() {
 
 Status AccessLog::read(const std::optional<std::string>& token, int64_t since_ns,
                        const BodySink& sink) {
-  write_waiting();
+  write_waiting(true);
   std::unique_lock lock(files_mutex_);
   WEIR_TRY(find_files());
   std::vector<std::string> paths;

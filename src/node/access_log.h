@@ -89,7 +89,7 @@ class AccessLog {
   bool reaches_back_a_day(const std::string& token, const Files& files) const;
   std::string path_of(const std::string& token, uint64_t number) const;
   void keep_writing(const std::stop_token& stop);
-  void write_waiting();
+  void write_waiting(bool with_lines);
   Status find_files();
   Status log_left_over();
   Status append(const std::string& token, std::string_view lines);

@@ -12,6 +12,21 @@ void PinsRequest::aim(PinRequest& request, const Source& source) const {
   request.names->known = source.known;
 }
 
+SensorsVersion sensors_of(const std::vector<SourceLocation>& sources) {
+  return sources.empty() ? kNoSensors : sources.front().sensors.value_or(kNoSensors);
+}
+
+// Sources are only ever added.
+bool lists_the_same(const std::vector<SourceLocation>& one,
+                    const std::vector<SourceLocation>& other) {
+  return one.size() == other.size() && sensors_of(one) == sensors_of(other);
+}
+
+// The catalog may declare the field of a quality, which a scope then includes.
+bool needs_sensors(const ScanKind& kind, const TokenScope& scope) {
+  return heeds_sensors(kind) || (!scope.patterns.empty() && quality_given(kind));
+}
+
 Result<ScanRequest> early_scan_of(const PinRequest& request, const PinReply& reply) {
   if (!request.early_scan || reply.scanned.empty()) return not_found("there is no early scan");
   ScanRequest scan = *request.early_scan;

@@ -180,42 +180,102 @@ struct PinsReply {
   DirectoryStates directories;
 };
 
-// From a worker to its own node: `statement` for every source (remote/survey.h). It must want
-// names, and have the statement's only scan. Answered by an `end` with a SurveyAnswer.
+// Surveys (points/survey.h), which only an office conducts, use the records up to TermsReply.
+
+// From a worker to its own node: `statement` for every source. It must want names, and have the
+// statement's only scan. Answered by an `end` with a SurveyAnswer.
 struct JoinSurveyRequest {
   PinRequest statement;
 };
 
-// From that node to each other. Answered by an `end` with a SurveyReply.
-struct SurveyRequest {
-  std::vector<PinRequest> statements;
+// Tells a chain's holder which point a statement has.
+using PointTicket = uint64_t;
+
+// Of a source that is not live, withholds its time, or has a break.
+struct SourceTrouble {
+  SourceStatus status;
+  bool has_breaks = false;
+};
+
+// What a statement knows of a chain before it visits it.
+struct ChainPoint {
+  PointTicket ticket = 0;  // none if the chain cannot be read
+  uint64_t catalog_id = 0;
+  SeriesId series_count = 0;
+  std::optional<SourceTrouble> trouble;
+};
+
+// Answered by an `end` with a PointsReply.
+struct PointsRequest {
   std::vector<std::string> sources;
 };
 
-// All that a statement needs of a source that is live, has no break, and has no series that match.
-struct Sighting {
-  bool is_pinned = false;
-  Position position;
-  std::optional<int64_t> complete_through_ns;
+struct PointsReply {
+  std::vector<ChainPoint> points;  // of each source in the request
+  DirectoryStates directories;
 };
 
-// The pinned sources of which one statement needs more than their Sighting.
+struct ChainAt {
+  std::string source;
+  PointTicket ticket = 0;
+};
+
+// One statement at one holder.
+struct Visit {
+  PinRequest statement;
+  std::vector<ChainAt> chains;
+  bool lists_each = false;  // of them, even one without a match
+};
+
+// Answered by an `end` with a VisitsReply.
+struct VisitsRequest {
+  std::vector<Visit> visits;
+};
+
+// The sources that have series that match, or may have.
 struct SurveyFinds {
   std::vector<PinsReply::Pin> pins;  // with all names and pages, and without a lease
-  std::vector<uint32_t> left;        // for the worker to pin
+  std::vector<uint32_t> left;        // for a worker to pin
 };
 
-struct SurveyReply {
-  std::vector<Sighting> sightings;  // of each source in the request
-  std::vector<SurveyFinds> finds;   // of each statement
-  DirectoryStates directories;
+struct VisitsReply {
+  std::vector<SurveyFinds> finds;  // of each visit, with indexes into its chains
 };
 
+struct TroubledSource {
+  uint32_t source = 0;
+  SourceTrouble trouble;
+};
+
+// Its indexes are into all sources that the node knows, and rise.
 struct SurveyAnswer {
-  std::vector<Sighting> sightings;  // of each source that the node knows, by name
+  uint32_t source_count = 0;
   SurveyFinds finds;
+  std::vector<TroubledSource> troubled;  // among the rest
   DirectoryStates directories;
 };
+
+// For the index of names (names/chain_index.h). Answered by an `end` with a TermsReply.
+struct TermsRequest {
+  ChainAt chain;
+  uint64_t catalog_id = 0;  // these two as in NamesWanted
+  SeriesId known = 0;
+};
+
+struct TermsReply {
+  uint64_t catalog_id = 0;
+  SeriesId series_count = 0;  // that are covered with these
+  bool has_more = false;
+  std::vector<uint64_t> terms;
+};
+
+// The sensor catalog that is in force with this list.
+SensorsVersion sensors_of(const std::vector<SourceLocation>& sources);
+// Whether two lists of one node have the same sources and sensor catalog.
+bool lists_the_same(const std::vector<SourceLocation>& one,
+                    const std::vector<SourceLocation>& other);
+// Whether a scan of this kind must name the sensor catalog.
+bool needs_sensors(const ScanKind& kind, const TokenScope& scope);
 
 // The scan whose pages follow that reply. An error if none does.
 Result<ScanRequest> early_scan_of(const PinRequest& request, const PinReply& reply);
@@ -264,6 +324,7 @@ struct ReleaseRequest {
 
 using ReplicaRequest =
     std::variant<PinRequest, ScanRequest, AuditRequest, ReleaseRequest, NamesRequest, StrideRequest,
-                 PinsRequest, LinksRequest, JoinSurveyRequest, SurveyRequest, ExtentRequest>;
+                 PinsRequest, LinksRequest, JoinSurveyRequest, PointsRequest, ExtentRequest,
+                 VisitsRequest, TermsRequest>;
 
 }  // namespace weir

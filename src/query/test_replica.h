@@ -60,6 +60,8 @@ class Holding {
 class Replica final : public Sources {
  public:
   static constexpr const char* kSecret = "secret";
+  // Stands for the replica itself, in a list that it publishes.
+  static constexpr const char* kOwnUrl = "here";
 
   explicit Replica(SnapshotPtr snapshot) : snapshot_(std::move(snapshot)) {
     url_ = fmt::format("http://127.0.0.1:{}", must(http_->serve({.address = "127.0.0.1:0"})));
@@ -72,30 +74,40 @@ class Replica final : public Sources {
 
   ReplicaAddress address() const { return {url_, url_}; }
   uint64_t names_given() const { return service_.names_given(); }
+  Surveys& surveys() { return service_.surveys(); }
+  void show(SnapshotPtr snapshot) { snapshot_ = std::move(snapshot); }
+  void publish(std::vector<SourceLocation> sources) {
+    published_ = std::make_shared<const std::vector<SourceLocation>>(std::move(sources));
+  }
   void crash() { http_.reset(); }
 
   std::vector<SourceLocation> locate() const override { return {}; }
+  Locations published() const override { return published_; }
   void pin(const std::string&, Callback<Result<PinnedSource>> done) override {
     ++pin_count;
     std::this_thread::sleep_for(slowness.load());
     if (gated) return done(unavailable("gated"));
-    done(PinnedSource{{.complete_through_ns = snapshot_->last().wall_ns}, snapshot_});
+    const SnapshotPtr snapshot = snapshot_;
+    done(PinnedSource{{.state = state.load(), .complete_through_ns = snapshot->last().wall_ns},
+                      snapshot});
   }
 
-  SnapshotPtr peek(const std::string&) const override { return guess ? guess : snapshot_; }
+  SnapshotPtr peek(const std::string&) const override { return guess ? guess : snapshot_.load(); }
 
   SnapshotPtr guess;  // what `peek` gives, if not the snapshot itself
+  std::atomic<const char*> state = "live";
   std::atomic<bool> gated = false;
   std::atomic<Duration> slowness{};
   std::atomic<int> pin_count = 0;
 
  private:
-  SnapshotPtr snapshot_;
+  std::atomic<SnapshotPtr> snapshot_;
+  std::atomic<Locations> published_;
   ThreadRuntime runtime_;
   std::unique_ptr<HttpServer> http_ = std::make_unique<HttpServer>([](const std::string& token) {
     return token == kSecret ? std::optional(Principal{"peer", Role::admin}) : std::nullopt;
   });
-  ScanService service_{runtime_, *this, *http_, {kSecret}};
+  ScanService service_{runtime_, *this, *http_, {kSecret}, kOwnUrl};
   std::string url_;
 };
 

@@ -5,6 +5,7 @@
 #include "span/block.h"
 #include "span/chapters.h"
 #include "span/rows.h"
+#include "span/short_reads.h"
 
 namespace weir {
 namespace {
@@ -32,6 +33,15 @@ const PageInfo* take_match(std::span<const PageInfo>& rest, const BlockFilter& f
   return nullptr;
 }
 
+Result<SeriesCache::Blocks> blocks_of(const Span& span, const PageInfo& page) {
+  const auto read = [&]() -> Result<SeriesCache::Blocks> {
+    WEIR_ASSIGN(std::vector<BlockInfo> blocks, codec::read_page(span, page));
+    return std::make_shared<const std::vector<BlockInfo>>(std::move(blocks));
+  };
+  SeriesCache* cache = ShortReads::cache();
+  return cache != nullptr ? cache->page(span, page.extent.offset, read) : read();
+}
+
 }  // namespace
 
 struct SpanReader::State {
@@ -44,7 +54,7 @@ struct SpanReader::State {
   std::span<const PageInfo> chapters = span->outline().chapters;
   std::span<const PageInfo> pages = span->layout().pages;
   std::shared_ptr<const codec::Pages> chapter;  // owns `pages`, unless the span does
-  std::vector<BlockInfo> blocks;                // of the last page
+  SeriesCache::Blocks blocks;                   // of the last page
   size_t next_block = 0;
   std::optional<codec::TickTable> table;
   std::string buffer;
@@ -61,20 +71,20 @@ void SpanReader::seek(const BlockFilter& filter) {
   state_->filter = filter;
   state_->chapters = span().outline().chapters;
   state_->pages = span().layout().pages;
-  state_->blocks.clear();
+  state_->blocks.reset();
 }
 
 // A page or chapter is passed only once it has been read, so a call after a failure skips nothing.
 Result<const BlockInfo*> SpanReader::next_block() {
   State& state = *state_;
   while (true) {
-    while (state.next_block < state.blocks.size()) {
-      const BlockInfo& block = state.blocks[state.next_block++];
+    while (state.blocks != nullptr && state.next_block < state.blocks->size()) {
+      const BlockInfo& block = (*state.blocks)[state.next_block++];
       if (may_match(block, state.filter)) return &block;
     }
     std::span rest = state.pages;
     if (const PageInfo* page = take_match(rest, state.filter)) {
-      WEIR_ASSIGN(state.blocks, codec::read_page(span(), *page));
+      WEIR_ASSIGN(state.blocks, blocks_of(span(), *page));
       state.next_block = 0;
       state.pages = rest;
       continue;
@@ -111,7 +121,10 @@ Status SpanReader::decode_with_ticks(const BlockInfo& block, Rows& rows) {
 }
 
 Status SpanReader::decode(const BlockInfo& block, Columns columns, Rows& rows) {
-  WEIR_TRY(decode_columns(block, columns, rows));
+  const auto decode_block = [&] { return decode_columns(block, columns, rows); };
+  SeriesCache* cache = ShortReads::cache();
+  WEIR_TRY(cache != nullptr ? cache->decode(span(), block, columns, rows, decode_block)
+                            : decode_block());
   if (!columns.positions) return ok();
   WEIR_ASSIGN(const codec::TickTable* table, tick_table());
   for (Position& position : rows.position) position = table->ticks()[position.value].position;

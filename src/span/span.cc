@@ -11,7 +11,7 @@ namespace weir {
 Span::Span(std::shared_ptr<const File> file)
     : file_(std::move(file)), outline_(std::make_unique<SpanOutline>()) {
   static std::atomic<uint64_t> instances = 0;
-  if (file_) instance_ = ++instances;
+  instance_ = ++instances;
 }
 
 Span::~Span() = default;

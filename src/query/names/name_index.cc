@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "span/series_key.h"
+#include "query/names/key_parts.h"
 
 namespace weir {
 namespace {
@@ -12,29 +12,6 @@ namespace {
 constexpr size_t kCandidatesPerMatch = 4;
 
 uint32_t hash_of(std::string_view text) { return std::hash<std::string_view>()(text); }
-
-// Calls `visit` with the name and value of the measurement, then of each tag.
-template <class Visit>
-void visit_parts(std::string_view key, Visit visit) {
-  if (key.find('\\') != std::string_view::npos) {
-    const KeyParts parts = split_key(key);
-    visit("", parts.measurement);
-    for (const Tag& tag : parts.tags) visit(tag.name, tag.value);
-    return;
-  }
-  // Nearly all keys have no escapes, and need no copies.
-  const auto take_until = [](std::string_view& rest, char separator) {
-    const std::string_view taken = rest.substr(0, rest.find(separator));
-    rest.remove_prefix(std::min(taken.size() + 1, rest.size()));
-    return taken;
-  };
-  visit("", take_until(key, ','));
-  while (!key.empty()) {
-    std::string_view tag = take_until(key, ',');
-    const std::string_view name = take_until(tag, '=');
-    visit(name, tag);
-  }
-}
 
 bool lists(const std::vector<std::string>& texts, std::string_view text) {
   return std::ranges::find(texts, text) != texts.end();

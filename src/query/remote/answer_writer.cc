@@ -16,12 +16,6 @@ constexpr Duration kShortAnswerMax = 2ms;
 // A new thread costs about as much as it saves on a few pins.
 constexpr int kShortAnswersToRise = 4;
 
-Duration thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * 1s + time.tv_nsec * 1ns;
-}
-
 // A worker that hears nothing turns to another replica, and is more patient if it must come back.
 bool may_be_at_work(int pulses_without_progress) {
   return pulses_without_progress == 0 ||
@@ -30,6 +24,12 @@ bool may_be_at_work(int pulses_without_progress) {
 }
 
 }  // namespace
+
+Duration thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
 
 void AnswerWriter::run(absl::FunctionRef<void()> answer_requests) {
   stopping_ = false;

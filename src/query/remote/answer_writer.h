@@ -13,6 +13,9 @@
 
 namespace weir {
 
+// Of the calling thread. It costs a system call.
+Duration thread_cpu_time();
+
 // While a request is being served, a second thread sends pulses, so that the worker can tell slow
 // work from a paused node. They stop if the work makes no progress for long, or while a read hangs.
 //

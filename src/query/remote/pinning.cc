@@ -96,8 +96,7 @@ Status ShortScanSink::send(const Page& page) {
 }
 
 Status ShortScanSink::pulse() {
-  if (monotonic_now() - began_ <= kShortScanMax)
-    return pulses_ != nullptr ? pulses_->pulse() : ok();
+  if (monotonic_now() - began_ <= kShortScanMax) return pulses_.pulse();
   // One may have lost the processor for a moment. After a few, the others will be long too.
   bytes_left_ /= 16;
   return too_large("the scan is long");

@@ -53,11 +53,11 @@ class HeldSink final : public PageSink {
   PageSink& sink_;
 };
 
-// Keeps the pages of a short scan, and ends any other. Pulses go to `pulses`, if it is given.
+// Keeps the pages of a short scan, and ends any other. Pulses go to `pulses`.
 class ShortScanSink final : public PageSink {
  public:
   // Takes what it keeps off `bytes_left`.
-  ShortScanSink(uint32_t wanted_cells, size_t& bytes_left, PageSink* pulses)
+  ShortScanSink(uint32_t wanted_cells, size_t& bytes_left, PageSink& pulses)
       : wanted_cells_(wanted_cells), bytes_left_(bytes_left), pulses_(pulses) {}
 
   Status send(const Page& page) override;
@@ -68,7 +68,7 @@ class ShortScanSink final : public PageSink {
   const Duration began_ = monotonic_now();
   uint32_t wanted_cells_;
   size_t& bytes_left_;
-  PageSink* pulses_;
+  PageSink& pulses_;
   std::vector<std::string> pages_;
 };
 

@@ -28,14 +28,6 @@ constexpr Duration kSensorsWaitMax = 500ms;  // half of a worker's patience
 constexpr size_t kNamesWorthKeepingMax = 100'000;
 // Of the names and pages in an answer to several pins, which both ends hold whole.
 constexpr size_t kGroupBytesMax = size_t{1} << 20;
-// What one statement may take of a survey at one node, since others wait for it.
-constexpr size_t kSurveyBytesMax = size_t{256} << 10;
-constexpr Duration kSurveyTimeMax = 20ms;
-
-bool sighting_says_all(const PinnedSource& pinned) {
-  return pinned.status.state == "live" && !pinned.status.withholds_time() &&
-         pinned.snapshot->breaks().empty();
-}
 
 std::vector<SeriesId> series_to_scan_early(const PinRequest& request, const PinReply& reply) {
   if (!request.early_scan || !request.names) return {};
@@ -134,8 +126,11 @@ Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request, con
 }  // namespace
 
 ScanService::ScanService(Runtime& runtime, Sources& sources, HttpServer& peer_http,
-                         Credentials peer_credentials)
-    : runtime_(runtime), sources_(sources), links_(std::move(peer_credentials)) {
+                         Credentials peer_credentials, std::string own_url)
+    : runtime_(runtime),
+      sources_(sources),
+      links_(std::move(peer_credentials)),
+      own_url_(std::move(own_url)) {
   peer_http.route("GET", kScanPath, Role::admin, [this](HttpRequest& request) {
     const WorkerId worker = request.parameter("worker");
     return HttpResponse{
@@ -296,7 +291,7 @@ Result<std::string> ScanService::answer(const PinRequest& request, Connection& c
 }
 
 PinsReply::Pin ScanService::answer_in_group(const PinRequest& request, const PinnedSource& pinned,
-                                            size_t& bytes_left, PageSink* pulses) {
+                                            size_t& bytes_left, PageSink& pulses) {
   PinsReply::Pin pin{.reply = describe(*pinned.snapshot, request)};
   PinReply& reply = pin.reply;
   reply.status = pinned.status;
@@ -327,7 +322,7 @@ Result<std::string> ScanService::answer(const PinsRequest& request, Connection& 
     if (!pinned) continue;
     WEIR_TRY(connection.writer.pulse());
     request.aim(one, request.sources[index]);
-    PinsReply::Pin pin = answer_in_group(one, *pinned, bytes_left, &connection.writer);
+    PinsReply::Pin pin = answer_in_group(one, *pinned, bytes_left, connection.writer);
     if (needs_lease(one, pin.reply)) {
       const Result<LeaseId> lease = grant(one, pinned->snapshot, connection);
       if (!lease.ok()) continue;
@@ -340,53 +335,8 @@ Result<std::string> ScanService::answer(const PinsRequest& request, Connection& 
   return tagged::encode(reply);
 }
 
-Result<std::string> ScanService::answer(const JoinSurveyRequest& request,
-                                        Connection& /*connection*/) {
-  const Locations sources = sources_.published();
-  if (sources == nullptr) return unavailable("this node conducts no surveys");
-  return tagged::encode(surveys_.join(request.statement, sources));
-}
-
-// Its scans send no pulses, which would lower the priority of a thread that many wait for.
-SurveyFinds ScanService::find_for(PinRequest statement, std::span<const Surveyed> sources) {
-  SurveyFinds finds;
-  size_t bytes_left = kSurveyBytesMax;
-  const Duration until = monotonic_now() + kSurveyTimeMax;
-  for (const auto& [place, name, pinned, index] : sources) {
-    const auto matches =
-        index.find(*pinned.snapshot, statement.names.value().match, NameMatch::kSeriesMax);
-    if (matches && matches->empty() && sighting_says_all(pinned)) continue;
-    if (matches && monotonic_now() < until) {
-      statement.source = name;
-      PinsReply::Pin pin = answer_in_group(statement, pinned, bytes_left, nullptr);
-      pin.source = place;
-      if (!needs_lease(statement, pin.reply)) {
-        finds.pins.push_back(std::move(pin));
-        continue;
-      }
-    }
-    finds.left.push_back(place);
-  }
-  return finds;
-}
-
-Result<std::string> ScanService::answer(SurveyRequest& request, Connection& /*connection*/) {
-  std::vector<std::optional<PinnedSource>> all = pin_each(runtime_, pins_, request.sources);
-  SurveyReply reply{std::vector<Sighting>(all.size())};
-  std::vector<Surveyed> sources;
-  for (uint32_t place = 0; place < all.size(); ++place) {
-    std::optional<PinnedSource>& pinned = all[place];
-    if (!pinned) continue;
-    reply.sightings[place] = {true, pinned->snapshot->position(),
-                              pinned->status.complete_through_ns};
-    reply.directories.merge(pinned->directories);
-    sources.push_back({place, request.sources[place], *pinned, index_of(request.sources[place])});
-  }
-  for (PinRequest& statement : request.statements) {
-    if (!statement.names) return invalid("a survey needs the names to look for");
-    reply.finds.push_back(find_for(std::move(statement), sources));
-  }
-  return tagged::encode(reply);
+Status ScanService::run(ScanRequest& request, SnapshotPtr snapshot, PageSink& sink) {
+  return scan_into(sink, std::move(snapshot), request, sources_, links_);
 }
 
 Result<std::string> ScanService::answer(ScanRequest& request, Connection& connection) {

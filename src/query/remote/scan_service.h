@@ -8,23 +8,30 @@
 
 #include "net/http_server.h"
 #include "query/names/name_index.h"
+#include "query/points/pin_barrier.h"
+#include "query/points/survey.h"
 #include "query/remote/answer_writer.h"
 #include "query/remote/replica_links.h"
 #include "query/remote/shared_pins.h"
-#include "query/remote/survey.h"
 
 namespace weir {
 
 class Pinning;
+class VisitSink;
 
 // Each connection is served by its own threads (answer_writer.h), and never on the loop.
-class ScanService {
+class ScanService final : private Holders {
  public:
   static constexpr size_t kLeasesMax = 262144;
 
-  // Adds its route to `peer_http`, which must stop first.
+  // Adds its route to `peer_http`, which must stop first. The other nodes reach that at `own_url`.
   ScanService(Runtime& runtime, Sources& sources, HttpServer& peer_http,
-              Credentials peer_credentials);
+              Credentials peer_credentials, std::string own_url);
+
+  ~ScanService() override { barrier_.stop(); }
+
+  // Only where the sources are published.
+  Surveys& surveys() { return surveys_; }
 
   // How many series' names its answers have stood for.
   uint64_t names_given() const { return names_given_; }
@@ -47,20 +54,11 @@ class ScanService {
     std::atomic<Duration> deadline = Duration::max();
   };
 
-  struct Surveyed {
-    uint32_t place = 0;  // in the request
-    const std::string& name;
-    const PinnedSource& pinned;
-    NameIndex& index;
-  };
-
   OnInput adopt(Socket& socket, const WorkerId& worker);
   Status serve_while_busy(Connection& connection);
   Status serve_next(Connection& connection, Frame& frame);
   Result<std::string> answer(const PinRequest& request, Connection& connection);
   Result<std::string> answer(const PinsRequest& request, Connection& connection);
-  Result<std::string> answer(const JoinSurveyRequest& request, Connection& connection);
-  Result<std::string> answer(SurveyRequest& request, Connection& connection);
   Result<std::string> answer(ScanRequest& request, Connection& connection);
   Result<std::string> answer(const AuditRequest& request, Connection& connection);
   Result<std::string> answer(const NamesRequest& request, Connection& connection);
@@ -72,12 +70,24 @@ class ScanService {
                                     const PinRequest& request, Connection& connection);
   // It has no lease yet. Takes the bytes of its names and pages off `bytes_left`.
   PinsReply::Pin answer_in_group(const PinRequest& request, const PinnedSource& pinned,
-                                 size_t& bytes_left, PageSink* pulses);
-  SurveyFinds find_for(PinRequest statement, std::span<const Surveyed> sources);
+                                 size_t& bytes_left, PageSink& pulses);
+  Status run(ScanRequest& request, SnapshotPtr snapshot, PageSink& sink);
   NameIndex& index_of(const std::string& source);
   PinReply describe(const Snapshot& snapshot, const PinRequest& request);
   uint64_t catalog_id_of(const Snapshot& snapshot);
   Names names_of(const std::string& source, const Snapshot& snapshot, const NamesWanted& wanted);
+
+  // In scan_service_visits.cc.
+  Result<std::string> answer(JoinSurveyRequest& request, Connection& connection);
+  Result<std::string> answer(const PointsRequest& request, Connection& connection);
+  Result<std::string> answer(const VisitsRequest& request, Connection& connection);
+  Result<std::string> answer(const TermsRequest& request, Connection& connection);
+  Result<VisitsReply> visit(const std::string& url, VisitsRequest request) override;
+  Result<TermsReply> terms(const std::string& url, const TermsRequest& request) override;
+  Result<VisitsReply> visit_here(const VisitsRequest& request);
+  Result<TermsReply> terms_here(const TermsRequest& request);
+  Result<std::optional<PinsReply::Pin>> find_in(const ChainAt& chain, const Visit& visit,
+                                                VisitSink& sink);
 
   Result<LeaseId> grant(const PinRequest& request, SnapshotPtr snapshot,
                         const Connection& connection);
@@ -89,7 +99,7 @@ class ScanService {
   Runtime& runtime_;
   Sources& sources_;
   ReplicaLinks links_;  // for surveys, and for aliases that name other sources
-  Surveys surveys_{links_};
+  const std::string own_url_;
   SharedPins pins_{sources_};
   std::atomic<uint64_t> names_given_ = 0;
   std::mutex mutex_;
@@ -97,6 +107,10 @@ class ScanService {
   std::set<Connection*> connections_;
   std::map<std::string, NameIndex> indexes_;  // by source
   std::map<std::weak_ptr<const Catalog>, uint64_t, std::owner_less<>> catalog_ids_;
+  // Last, since their threads use all of the above.
+  PinBarrier barrier_{runtime_, pins_, links_, own_url_,
+                      std::bind_front(&ScanService::catalog_id_of, this)};
+  Surveys surveys_{barrier_, *this, own_url_};
 };
 
 }  // namespace weir

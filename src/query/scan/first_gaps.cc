@@ -1,9 +1,11 @@
 #include "query/scan/first_gaps.h"
 
 #include <map>
+#include <set>
 
 #include "base/wall.h"
 #include "query/scan/fold.h"
+#include "store/read/snapshot_parts.h"
 #include "store/rollup/polling_period.h"
 
 namespace weir {
@@ -34,6 +36,18 @@ class TailFold final : public SeriesFold {
   Rows* tail_ = nullptr;
 };
 
+// By the headers of the spans, no row of these series is earlier. An overlay has rows of its own.
+int64_t earliest_possible_ns(const Snapshot& snapshot, const std::vector<SeriesId>& series) {
+  if (snapshot.is_overlaid()) return INT64_MIN;
+  int64_t earliest_ns = INT64_MAX;
+  for (const storage::Piece& piece : snapshot.parts().pieces) {
+    const SpanHeader& header = piece.stored.header();
+    if (header.row_count > 0 && (!snapshot.has_plant_ids() || series.front() < header.series_after))
+      earliest_ns = std::min(earliest_ns, header.min_time_ns);
+  }
+  return earliest_ns;
+}
+
 }  // namespace
 
 Result<int64_t> first_hold_ns(const Snapshot& snapshot, SeriesId series,
@@ -58,7 +72,8 @@ Result<int64_t> first_hold_ns(const Snapshot& snapshot, SeriesId series,
 }
 
 // A scan has one time range, so series share one with those whose last rows lie near their own.
-// The range widens eightfold until a series has its rows, or history has no more.
+// The range widens eightfold until a series has its rows, or history has no more. One that holds
+// all stored rows is opened at once, since a guard must still say whether earlier ones were erased.
 Result<Rows> with_last_gaps(const Snapshot& snapshot, const Rows& last,
                             absl::FunctionRef<bool(SeriesId)> wanted, PageBuilder& out) {
   std::map<SeriesId, Rows> tails;
@@ -69,6 +84,7 @@ Result<Rows> with_last_gaps(const Snapshot& snapshot, const Rows& last,
   }
   std::ranges::sort(wanting, {}, [&](size_t row) { return last.time_ns[row]; });
   for (int64_t reach_ns = Duration(40s).count(); !wanting.empty(); reach_ns *= 8) {
+    std::set<SeriesId> exhausted;
     for (size_t begin = 0, end = 0; begin < wanting.size(); begin = end) {
       const int64_t earliest_ns = last.time_ns[wanting[begin]];
       Selection range{.from_ns = add_saturating(earliest_ns, -reach_ns)};
@@ -80,11 +96,17 @@ Result<Rows> with_last_gaps(const Snapshot& snapshot, const Rows& last,
         clear_rows(tails[range.series.back()]);
       }
       std::ranges::sort(range.series);
+      if (range.from_ns <= earliest_possible_ns(snapshot, range.series)) {
+        range.from_ns = INT64_MIN;
+        exhausted.insert(range.series.begin(), range.series.end());
+      }
       TailFold fold(tails);
       WEIR_TRY(fold_series(snapshot, range, {}, fold, out));
     }
     if (reach_ns > INT64_MAX / 8) break;
-    std::erase_if(wanting, [&](size_t row) { return tails[last.series[row]].size() >= kSamples; });
+    std::erase_if(wanting, [&](size_t row) {
+      return tails[last.series[row]].size() >= kSamples || exhausted.contains(last.series[row]);
+    });
   }
   Rows rows;
   for (const auto& [series, tail] : tails) append_rows(rows, tail, 0, tail.size());

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "query/scan/first_gaps.h"
 #include "query/test_pages.h"
 #include "query/test_replica.h"
 #include "store/rollup/polling_period.h"
@@ -341,6 +342,20 @@ TEST(Trend, AnArgumentOutranksTheCatalog) {
       .horizon_ns = 7 * kSecondNs, .hold_ns = 7 * kSecondNs, .fillers = std::vector<double>{}};
   const Sensor declared{.hold = 1s, .fillers = {100.5}};
   EXPECT_EQ(rows_of(holding_of(samples_of({})), 0, 1000, 1, declared, scan).at(0).covered_s, 7);
+}
+
+TEST(Trend, AYoungSeriesIsNotSearchedAgainAndAgainForEarlierSamples) {
+  const Holding holding = holding_of({.writes = {real("m", 0, 1), real("m", kSecondNs, 2)}});
+  size_t steps = 0;
+  const Snapshot counting = holding.snapshot()->reporting_to([&] {
+    ++steps;
+    return ok();
+  });
+  const Rows last = must(holding.snapshot()->newest({.series = {0}}));
+  CollectedPages pages;
+  PageBuilder out(pages);
+  EXPECT_EQ(must(with_last_gaps(counting, last, [](SeriesId) { return true; }, out)).size(), 2);
+  EXPECT_EQ(steps, 2);  // to open the span, and to decode its block
 }
 
 TEST(Trend, TheMeansOfHugeValuesAreFinite) {

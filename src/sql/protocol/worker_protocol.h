@@ -61,6 +61,9 @@ struct QueryOutcome {
   std::vector<std::string> notices;
 };
 
+struct PinReply;
+SourceSeen seen_in(const PinReply& facts);
+
 struct Translation {
   std::string statement;
   std::optional<std::string> otherwise;  // to run if DuckDB cannot make sense of that

@@ -3,13 +3,14 @@
 #include <list>
 #include <thread>
 
+#include "base/await.h"
+#include "query/points/pin_barrier.h"
 #include "sql/server/logged_cursor.h"
+#include "sql/server/small_cursor.h"
 
 namespace weir {
 namespace {
 
-// A front end holds a batch and its spelling, in which JSON may take six bytes for one.
-constexpr size_t kBytesPerWeight = 8;
 constexpr Duration kMemoryWaitMax = 10s;
 constexpr size_t kReadAheadBytesMax = size_t{64} << 10;
 constexpr size_t kTrialBytesMax = size_t{256} << 10;
@@ -18,16 +19,11 @@ constexpr int kWaitsOutsideMax = 2;
 
 class PooledSession final : public Session {
  public:
-  PooledSession(WorkerPool& pool, SlowSources& slow, CommonAllowance& common, LocateSources locate,
-                Caller caller, AccessLog& log)
-      : pool_(pool),
-        slow_(slow),
-        common_(common),
-        allowance_(common),
-        rows_allowance_(common),
-        locate_(std::move(locate)),
-        caller_(std::move(caller)),
-        log_(log) {}
+  PooledSession(SessionCommons& commons, Caller caller)
+      : commons_(commons),
+        allowance_(commons.memory),
+        rows_allowance_(commons.memory),
+        caller_(std::move(caller)) {}
 
   Status set_time_zone(const std::string& name) override;
   void watch(std::function<Status()> may_go_on, std::function<void()> hang_up) override {
@@ -45,16 +41,14 @@ class PooledSession final : public Session {
   WorkerRequest for_worker(WorkerRequest::Verb verb, SqlRequest request) const;
   Result<std::string> ask_worker(const WorkerRequest& request);
   Locations within_scope(const Locations& all) const;
+  Result<Locations> locate() const;
   Result<std::unique_ptr<Cursor>> open_cursor(SqlRequest asked);
+  Result<std::unique_ptr<Cursor>> open_in_worker(SqlRequest asked);
 
-  WorkerPool& pool_;
-  SlowSources& slow_;
-  CommonAllowance& common_;
+  SessionCommons& commons_;
   Allowance allowance_;
   Allowance rows_allowance_;  // apart, so that a cursor's rows leave room to close it
-  LocateSources locate_;
   const Caller caller_;
-  AccessLog& log_;
   std::string time_zone_ = "UTC";
   std::function<Status()> may_go_on_ = [] { return ok(); };
   std::function<void()> hang_up_ = [] {};
@@ -71,12 +65,12 @@ class Exchange {
   Status begin(WorkerRequest request, absl::FunctionRef<Result<Locations>()> locate,
                bool is_patient = true) {
     for (WorkerPool::Turn turn{session_.caller_};; give_back()) {
-      WEIR_ASSIGN(worker_, session_.pool_.acquire(turn, session_.may_go_on_));
+      WEIR_ASSIGN(worker_, session_.commons_.pool.acquire(turn, session_.may_go_on_));
       const Result<Locations> sources = locate();
       if (!sources.ok()) give_back();
       WEIR_TRY(sources.status());
       const Locations allowed = session_.within_scope(*sources);
-      if (turn.is_crowded && !is_patient) request.slow_sources = session_.slow_.names();
+      if (turn.is_crowded && !is_patient) request.slow_sources = session_.commons_.slow.names();
       if (!turn.is_on_trial) return worker_->send(request, allowed);
       if (take_short_answer(turn, request, allowed).ok()) return ok();
       WEIR_TRY(session_.may_go_on_());
@@ -96,7 +90,7 @@ class Exchange {
   bool was_killed() const { return worker_ != nullptr && !worker_->fate().ok(); }
 
   void give_back() {
-    if (worker_ != nullptr) session_.pool_.release(std::exchange(worker_, nullptr));
+    if (worker_ != nullptr) session_.commons_.pool.release(std::exchange(worker_, nullptr));
   }
 
  private:
@@ -116,7 +110,8 @@ class Exchange {
     WEIR_TRY(worker_->send(request, sources));
     size_t bytes = 0;
     const auto is_short = [&, began = monotonic_now()] {
-      if (!session_.pool_.is_trial_over(turn, monotonic_now() - began) && bytes <= kTrialBytesMax)
+      if (!session_.commons_.pool.is_trial_over(turn, monotonic_now() - began) &&
+          bytes <= kTrialBytesMax)
         return ok();
       return absl::DeadlineExceededError("the trial is over");
     };
@@ -141,7 +136,7 @@ class WorkerCursor final : public Cursor {
  public:
   explicit WorkerCursor(PooledSession& session)
       : session_(session),
-        pool_(session.pool_),
+        pool_(session.commons_.pool),
         exchange_(session),
         charge_(session.rows_allowance_) {}
 
@@ -149,7 +144,8 @@ class WorkerCursor final : public Cursor {
     for (int waits = 0;; ++waits) {
       WEIR_TRY(exchange_.begin(request, locate, waits == kWaitsOutsideMax));
       began_at_ = WorkerProcess::Clock::now();
-      loan_.emplace(session_.common_, monotonic_now() + pool_.time_limit(), session_.hang_up_);
+      loan_.emplace(session_.commons_.memory, monotonic_now() + pool_.time_limit(),
+                    session_.hang_up_);
       Status received = exchange_.receive(frame_);
       if (received.ok()) break;
       if (!absl::IsAborted(received)) return received;
@@ -157,7 +153,7 @@ class WorkerCursor final : public Cursor {
       WEIR_ASSIGN(const Locations sources, locate());
       const auto slow = std::ranges::find(*sources, message_of(received), &SourceLocation::source);
       if (slow == sources->end()) return received;
-      WEIR_TRY(session_.slow_.await(*slow));
+      WEIR_TRY(session_.commons_.slow.await(*slow));
       WEIR_TRY(session_.may_go_on_());
     }
     WEIR_ASSIGN(head_, tagged::decode<AnswerHead>(frame_.body));
@@ -267,7 +263,10 @@ Result<std::string> PooledSession::ask_worker(const WorkerRequest& request) {
 
 Status PooledSession::set_time_zone(const std::string& name) {
   if (name == time_zone_) return ok();
-  WEIR_TRY(ask_worker({.verb = WorkerRequest::Verb::check_zone, .time_zone = name}).status());
+  if (!commons_.zones.contains(name)) {
+    WEIR_TRY(ask_worker({.verb = WorkerRequest::Verb::check_zone, .time_zone = name}).status());
+    commons_.zones.add(name);
+  }
   time_zone_ = name;
   return ok();
 }
@@ -279,25 +278,51 @@ Result<Description> PooledSession::describe(SqlRequest request) {
 }
 
 Result<std::unique_ptr<Cursor>> PooledSession::execute(SqlRequest asked) {
-  return open_logged(log_, caller_, std::move(asked),
+  return open_logged(commons_.log, caller_, std::move(asked),
                      [this](SqlRequest request) { return open_cursor(std::move(request)); });
 }
 
 Result<std::unique_ptr<Cursor>> PooledSession::open_cursor(SqlRequest asked) {
+  // To the microsecond, as a worker has it.
+  const auto now = std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now());
+  const int64_t now_ns = Duration(now.time_since_epoch()).count();
+  const std::optional<SmallStatement> small = read_small_statement(asked, time_zone_, now_ns);
+  if (small) {
+    WEIR_ASSIGN(auto answer, commons_.small.answer(*small, now_ns, caller_.scope, may_go_on_));
+    auto cursor =
+        answer ? open_small_cursor(*std::move(answer), rows_allowance_, commons_.pool, hang_up_)
+               : nullptr;
+    if (cursor != nullptr) return cursor;
+  }
+  WEIR_ASSIGN(auto cursor, open_in_worker(std::move(asked)));
+  if (small) commons_.small.admit(*small, cursor->columns());
+  return cursor;
+}
+
+Result<Locations> PooledSession::locate() const {
+  if (Locations published = commons_.sources.published()) return published;
+  return ask(commons_.runtime, [&sources = commons_.sources] {
+    return std::make_shared<const std::vector<SourceLocation>>(sources.locate());
+  });
+}
+
+// The statement begins with the sources that the node knows, while it has that list confirmed.
+Result<std::unique_ptr<Cursor>> PooledSession::open_in_worker(SqlRequest asked) {
   const WorkerRequest request = for_worker(WorkerRequest::Verb::execute, std::move(asked));
-  Located located;
+  Locations presumed;
+  std::optional<SourcesRollCall> roll_call;
   auto cursor = std::make_unique<WorkerCursor>(*this);
   Status opened = cursor->open(request, [&]() -> Result<Locations> {
-    if (located.presumed == nullptr) {
-      WEIR_ASSIGN(located, locate_());
+    if (!roll_call) {
+      WEIR_ASSIGN(presumed, locate());
+      roll_call.emplace(commons_.runtime, commons_.sources);
     }
-    return located.presumed;
+    return presumed;
   });
-  if (located.presumed == nullptr || absl::IsCancelled(opened)) return opened;
-  WEIR_ASSIGN(const Locations sources, located.confirmed(cursor->directories()));
-  // Sources are only ever added.
-  if (sources->size() != located.presumed->size() ||
-      (!sources->empty() && sources->front().sensors != located.presumed->front().sensors)) {
+  if (!roll_call || absl::IsCancelled(opened)) return opened;
+  WEIR_TRY(roll_call->await(cursor->directories()));
+  WEIR_ASSIGN(const Locations sources, locate());
+  if (!lists_the_same(*sources, *presumed)) {
     cursor = std::make_unique<WorkerCursor>(*this);
     opened = cursor->open(request, [&] { return Result<Locations>(sources); });
   }
@@ -305,19 +330,39 @@ Result<std::unique_ptr<Cursor>> PooledSession::open_cursor(SqlRequest asked) {
   return cursor;
 }
 
-}  // namespace
-
 // A batch for each worker, and one of the largest rows.
 CommonAllowance common_allowance(size_t workers) {
   const size_t batches_bytes = workers * kBatchWeightMax * kBytesPerWeight;
   return {batches_bytes + kRowWeightMax * kBytesPerWeight, batches_bytes};
 }
 
-std::unique_ptr<Session> open_pooled_session(WorkerPool& pool, SlowSources& slow,
-                                             CommonAllowance& common, LocateSources locate,
-                                             Caller caller, AccessLog& log) {
-  return std::make_unique<PooledSession>(pool, slow, common, std::move(locate), std::move(caller),
-                                         log);
+}  // namespace
+
+bool KnownZones::contains(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  return names_.contains(name);
+}
+
+// A name has many spellings in upper and lower case.
+void KnownZones::add(const std::string& name) {
+  constexpr size_t kNamesMax = 1024;
+  const std::scoped_lock lock(mutex_);
+  if (names_.size() == kNamesMax) names_.clear();
+  names_.insert(name);
+}
+
+SessionCommons::SessionCommons(Runtime& loop, Sources& own_sources, Surveys& surveys,
+                               AccessLog& access_log, const WorkerSetup& setup, size_t workers)
+    : runtime(loop),
+      sources(own_sources),
+      log(access_log),
+      pool(setup, workers),
+      slow(setup.credentials),
+      small(surveys, own_sources),
+      memory(common_allowance(workers)) {}
+
+std::unique_ptr<Session> open_pooled_session(SessionCommons& commons, Caller caller) {
+  return std::make_unique<PooledSession>(commons, std::move(caller));
 }
 
 }  // namespace weir

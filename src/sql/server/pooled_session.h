@@ -1,27 +1,41 @@
-// Sessions whose statements run in a pool of workers.
+// Sessions whose statements run in a pool of workers, unless they are small.
 #pragma once
 
 #include "sql/server/slow_sources.h"
 #include "sql/server/worker_pool.h"
+#include "sql/small/small_statements.h"
 
 namespace weir {
 
 class AccessLog;
 
-// The sources that a statement begins with, while the node has that list confirmed.
-struct Located {
-  Locations presumed;
-  // Waits; call it once, with what the statement has heard meanwhile.
-  absl::AnyInvocable<Result<Locations>(const DirectoryStates&)> confirmed;
+// The time zones that a worker has accepted. Thread-safe.
+class KnownZones {
+ public:
+  bool contains(const std::string& name);
+  void add(const std::string& name);
+
+ private:
+  std::mutex mutex_;
+  std::set<std::string> names_;
 };
-using LocateSources = std::function<Result<Located>()>;
 
-// What all sessions of a node may hold in its memory together, with this many workers.
-CommonAllowance common_allowance(size_t workers);
+// What the sessions of a node share.
+struct SessionCommons {
+  SessionCommons(Runtime& loop, Sources& own_sources, Surveys& surveys, AccessLog& access_log,
+                 const WorkerSetup& setup, size_t workers);
 
-// `pool`, `slow` and `common` must outlive the session.
-std::unique_ptr<Session> open_pooled_session(WorkerPool& pool, SlowSources& slow,
-                                             CommonAllowance& common, LocateSources locate,
-                                             Caller caller, AccessLog& log);
+  Runtime& runtime;
+  Sources& sources;
+  AccessLog& log;
+  WorkerPool pool;
+  SlowSources slow;
+  SmallStatements small;
+  KnownZones zones;
+  CommonAllowance memory;
+};
+
+// `commons` must outlive the session.
+std::unique_ptr<Session> open_pooled_session(SessionCommons& commons, Caller caller);
 
 }  // namespace weir

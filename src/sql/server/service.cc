@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "query/remote/hurry.h"
 #include "query/remote/scan_service.h"
 #include "sql/server/http_route.h"
 #include "sql/server/pooled_session.h"
@@ -35,69 +34,38 @@ WorkerSetup worker_setup(Host& host) {
 
 class Service final : public SqlEngine {
  public:
-  Service(Host& host, Sources& sources)
-      : runtime_(host.environment().runtime),
-        sources_(sources),
-        access_log_(host.access_log()),
-        scans_(runtime_, sources, host.peer_http(), host.peer_credentials()),
-        pool_(worker_setup(host), host.settings().get(kWorkers)),
-        slow_(host.peer_credentials()),
-        common_(common_allowance(host.settings().get(kWorkers))) {}
+  Service(Host& host, Sources& sources, const WorkerSetup& setup)
+      : scans_(host.environment().runtime, sources, host.peer_http(), setup.credentials,
+               setup.own_url),
+        commons_(host.environment().runtime, sources, scans_.surveys(), host.access_log(), setup,
+                 host.settings().get(kWorkers)) {}
 
-  Status start() { return pool_.start(); }
+  Status start() { return commons_.pool.start(); }
 
   std::unique_ptr<Session> open_session(Caller caller) override {
-    return open_pooled_session(
-        pool_, slow_, common_, [this] { return begin_locating(); }, std::move(caller), access_log_);
+    return open_pooled_session(commons_, std::move(caller));
   }
 
   void report(Metrics& metrics) const {
+    metrics.counter("weir_sql_small_statements_total", "Statements answered without a worker.",
+                    static_cast<double>(commons_.small.answered()));
     metrics.counter("weir_sql_workers_started_total", "SQL workers that this node has started.",
-                    static_cast<double>(pool_.workers_started()));
+                    static_cast<double>(commons_.pool.workers_started()));
     metrics.counter("weir_sql_trials_total", "Trials that spare workers have given statements.",
-                    static_cast<double>(pool_.trials_given()));
+                    static_cast<double>(commons_.pool.trials_given()));
   }
 
-  Duration time_limit() const override { return pool_.time_limit(); }
+  Duration time_limit() const override { return commons_.pool.time_limit(); }
 
  private:
-  Result<Located> begin_locating() {
-    WEIR_ASSIGN(Locations presumed, locate());
-    const auto number = std::make_shared<uint64_t>();  // only the loop uses it
-    std::future<Status> pending =
-        begin_on_loop<Status, &Runtime::dispatch>(runtime_, [this, number](Callback<Status> done) {
-          *number = sources_.confirm_sources(std::move(done));
-        });
-    auto confirmed = [this, number, pending = std::move(pending)](
-                         const DirectoryStates& heard) mutable -> Result<Locations> {
-      const auto hurry = [this, number, heard] { sources_.hurry_confirmation(*number, heard); };
-      runtime_.dispatch(hurry);
-      WEIR_TRY(hurried_outcome_of(pending, std::chrono::steady_clock::now(), 5s, runtime_, hurry));
-      return locate();
-    };
-    return Located{std::move(presumed), std::move(confirmed)};
-  }
-
-  Result<Locations> locate() {
-    if (Locations published = sources_.published()) return published;
-    return ask(runtime_, [this] {
-      return std::make_shared<const std::vector<SourceLocation>>(sources_.locate());
-    });
-  }
-
-  Runtime& runtime_;
-  Sources& sources_;
-  AccessLog& access_log_;
   ScanService scans_;
-  WorkerPool pool_;
-  SlowSources slow_;
-  CommonAllowance common_;
+  SessionCommons commons_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<SqlEngine>> mount_sql(Host& host, Sources& sources) {
-  auto service = std::make_unique<Service>(host, sources);
+  auto service = std::make_unique<Service>(host, sources, worker_setup(host));
   WEIR_TRY(service->start());
   host.add_metrics(std::bind_front(&Service::report, service.get()));
   mount_sql_route(host.http(), *service);

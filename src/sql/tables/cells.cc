@@ -115,8 +115,7 @@ void show_cells(const Page& page, size_t begin, size_t count, const ScanColumn& 
     case Shape::type_name:
       return cells.or_constant(cells.has_one_type(), out)
           .show<string_t>(out, present, [](ValueType type, uint64_t) {
-            static const std::array<string_t, 5> kNames{"float", "integer", "unsigned", "boolean",
-                                                        "string"};
+            static const std::vector<string_t> kNames(kTypeNames.begin(), kTypeNames.end());
             return kNames[static_cast<size_t>(type)];
           });
     default:

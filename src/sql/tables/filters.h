@@ -10,9 +10,6 @@
 
 namespace weir {
 
-inline constexpr size_t kTimeColumn = kNameColumnCount;
-inline constexpr size_t kTimeNsColumn = kNameColumnCount + 1;
-
 // Of a statement that a worker is running.
 std::string time_zone_of(const duckdb::ClientContext& context);
 // Whether that is another than UTC.
@@ -32,6 +29,7 @@ class Filters {
   void absorb_hints(const duckdb::TableFunctionInitInput& input,
                     const std::vector<duckdb::LogicalType>& table_types);
 
+  bool names_sources() const { return !on_source_.empty(); }
   bool narrows_series() const { return !on_series_.empty(); }
   std::string describe() const;
 

@@ -11,12 +11,9 @@
 
 #include "query/names/numbering.h"
 #include "query/protocol.h"
+#include "sql/protocol/scan_columns.h"
 
 namespace weir {
-
-// Every table of series starts with these columns.
-enum class NameColumn : uint8_t { source, db, key, measurement, tags, field };
-inline constexpr size_t kNameColumnCount = 6;
 
 duckdb::LogicalType tags_type();
 

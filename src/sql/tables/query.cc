@@ -4,7 +4,7 @@
 #include <boost/asio/post.hpp>
 #include <latch>
 
-#include "query/delivery.h"
+#include "query/notices.h"
 #include "sql/tables/name_conditions.h"
 
 namespace weir {
@@ -14,27 +14,13 @@ constexpr const char* kStateName = "weir";
 constexpr size_t kPinsAtOnce = 16;
 constexpr Duration kOwnNodePatience = 5s;
 
-void add_notices(const std::string& source, const PinReply& facts,
-                 std::vector<std::string>& notices) {
-  const SourceStatus& status = facts.status;
-  if (status.state != "live" || status.withholds_time()) {
-    notices.push_back(fmt::format("{} is {}: it has delivered {}", source, status.state,
-                                  describe_delivery(delivered_now(status, 0))));
-  }
-  if (!facts.breaks.empty()) {
-    notices.push_back(fmt::format(
-        "the history of {} has a break, where samples may be missing: see lineage_breaks", source));
-  }
-}
-
-// Whether it is for a few series, and no source can refuse it for what it has yet to deliver.
+// Whether it is for a few series. Any source may refuse a bill for what it has yet to deliver.
 bool suits_survey(const PinRequest& request) {
   if (!request.is_only_scan || !request.early_scan || !request.names) return false;
-  const auto* newest = std::get_if<NewestScan>(&request.early_scan->kind);
   const NameMatch& match = request.names->match;
   return (match.keys ||
           !std::ranges::all_of(match.key_parts, &std::string::empty, &NameMatch::KeyPart::tag)) &&
-         (!depends_on_delivery(request.early_scan->kind) || (newest != nullptr && newest->present));
+         metering_of(request.early_scan->kind) == nullptr;
 }
 
 }  // namespace
@@ -74,9 +60,7 @@ std::vector<std::string> Query::source_names() const {
   return names;
 }
 
-SensorsVersion Query::sensors() const {
-  return sources_.empty() ? kNoSensors : sources_.front().sensors.value_or(kNoSensors);
-}
+SensorsVersion Query::sensors() const { return sensors_of(sources_); }
 
 Result<const SourceLocation*> Query::location_of(const std::string& source) const {
   const auto location = std::ranges::lower_bound(sources_, source, {}, &SourceLocation::source);
@@ -84,25 +68,28 @@ Result<const SourceLocation*> Query::location_of(const std::string& source) cons
   return refused("the mark names {}, which is not a source here", source);
 }
 
-// What it does not bring is left to `pin_all`.
-void Query::survey(const PinRequest& request) {
+// Gives the sources that may have series that match. Those that it leaves have no snapshot yet.
+std::optional<std::vector<std::string>> Query::survey(const PinRequest& request) {
   for (const SourceLocation& location : sources_) {
-    if (!world_.links.impatience().check(location.source).ok()) return;
+    if (!world_.links.impatience().check(location.source).ok()) return {};
   }
   Result<SurveyAnswer> answer = world_.links.ask<SurveyAnswer>(
       world_.setup.own_url, JoinSurveyRequest{request}, kOwnNodePatience);
   // Sources are only ever added.
-  if (!answer.ok() || answer->sightings.size() != sources_.size()) return;
-  sightings_ = std::move(answer->sightings);
+  if (!answer.ok() || answer->source_count != sources_.size()) return {};
   surveyed_directories_ = std::move(answer->directories);
-  for (const uint32_t source : answer->finds.left) sightings_.at(source) = {};
+  std::vector<std::string> found;
+  for (const uint32_t source : answer->finds.left) found.push_back(sources_.at(source).source);
   for (PinsReply::Pin& pin : answer->finds.pins) {
-    sightings_.at(pin.source) = {};
-    const SourceLocation& location = sources_[pin.source];
-    views_[location.source].snapshot = RemoteSnapshot::adopt(
+    const SourceLocation& location = sources_.at(pin.source);
+    views_[found.emplace_back(location.source)].snapshot = RemoteSnapshot::adopt(
         world_.links, location, request, {.replica = 0, .pinned = std::move(pin)});
-    ++pinned_;
   }
+  for (auto& [source, trouble] : answer->troubled)
+    troubled_[sources_.at(source).source] = std::move(trouble);
+  pinned_ += answer->finds.pins.size() + troubled_.size();
+  std::ranges::sort(found);
+  return found;
 }
 
 // A single source has its connection to itself, so its early scan may be of any length.
@@ -185,7 +172,7 @@ std::vector<SourceView*> Query::pin(const std::vector<std::string>& sources) {
   std::vector<SourceView*> views;
   PinsRequest unpinned;
   for (const std::string& source : sources) {
-    views.push_back(&views_[source]);
+    views.emplace_back(&views_[source])->is_listed = true;
     if (!views.back()->snapshot) unpinned.sources.push_back({source});
   }
   pin_all(std::move(unpinned));
@@ -203,8 +190,12 @@ std::vector<NamedView> Query::open(const std::vector<std::string>& sources, cons
   const std::scoped_lock lock(pin_mutex_);
   std::vector<NamedView> views = pin_with_names(sources, wanted, needs);
   fetch_names(views, wanted, needs);
-  if (scope_.patterns.empty()) return views;
-  for (NamedView& view : views) view.names = view.names->within(scope_.patterns);
+  for (NamedView& view : views) {
+    if (!scope_.patterns.empty()) view.names = view.names->within(scope_.patterns);
+    const auto& matches = view.names->matches();
+    if (needs.names_sources || !needs.match.is_indexed() || !matches || !matches->empty())
+      views_.at(view.snapshot->source()).is_listed = true;
+  }
   return views;
 }
 
@@ -219,13 +210,11 @@ std::vector<NamedView> Query::pin_with_names(const std::vector<std::string>& sou
                                   .early_scan = early_scan(nullptr),
                                   .now_ns = needs.now_ns,
                                   .is_only_scan = has_one_scan}};
-  if (sources.size() > 1 && sources.size() == sources_.size() && scope_.is_whole() &&
-      suits_survey(unpinned.common)) {
-    survey(unpinned.common);
-  }
+  const bool surveys = sources.size() > 1 && sources.size() == sources_.size() &&
+                       !needs.names_sources && scope_.is_whole() && suits_survey(unpinned.common);
+  const auto found = surveys ? survey(unpinned.common) : std::nullopt;
   std::vector<SourceView*> views;
-  for (size_t index = 0; const std::string& source : sources) {
-    if (is_sighted(index++)) continue;
+  for (const std::string& source : found ? *found : sources) {
     if (views.emplace_back(&views_[source])->snapshot) continue;
     PinsRequest::Source& wanted = unpinned.sources.emplace_back(PinsRequest::Source{source});
     const std::shared_ptr<NameTable> known = world_.names.find(source);
@@ -361,20 +350,8 @@ DirectoryStates Query::directories() {
 QueryOutcome Query::outcome() {
   QueryOutcome outcome{.notices = notices()};
   const std::scoped_lock lock(pin_mutex_);
-  for (size_t index = 0; index < sightings_.size(); ++index) {
-    const auto& [is_pinned, position, through_ns] = sightings_[index];
-    if (!is_pinned) continue;
-    outcome.sources.emplace_hint(
-        outcome.sources.end(), sources_[index].source,
-        SourceSeen{.position = position, .state = "live", .complete_through_ns = through_ns});
-  }
   for (const auto& [source, view] : views_) {
-    if (!view.snapshot) continue;
-    const PinReply& facts = view.snapshot->facts();
-    outcome.sources[source] = {.position = facts.position,
-                               .lineage = static_cast<uint32_t>(facts.breaks.size() + 1),
-                               .state = facts.status.state,
-                               .complete_through_ns = facts.status.shown_through_ns()};
+    if (view.snapshot && view.is_listed) outcome.sources[source] = seen_in(view.snapshot->facts());
   }
   return outcome;
 }
@@ -382,25 +359,23 @@ QueryOutcome Query::outcome() {
 std::vector<std::string> Query::notices() {
   const std::scoped_lock lock(pin_mutex_);
   std::vector<std::string> notices;
+  std::map<std::string_view, std::pair<const SourceStatus*, bool>> known;
+  for (const auto& [source, trouble] : troubled_)
+    known[source] = {&trouble.status, trouble.has_breaks};
   for (const auto& [source, view] : views_) {
-    if (view.snapshot) add_notices(source, view.snapshot->facts(), notices);
+    if (view.snapshot)
+      known[source] = {&view.snapshot->facts().status, !view.snapshot->facts().breaks.empty()};
   }
-  if (passed_over) {
-    notices.emplace_back(
-        "latest has passed over samples that are stamped ahead of the clocks: see its column "
-        "passed_over");
-  }
+  for (const auto& [source, standing] : known)
+    add_notices(source, *standing.first, standing.second, notices);
+  if (passed_over) notices.emplace_back(kPassedOverNotice);
   if (may_lack_marks) {
     notices.emplace_back(
         "rows have expired, so read_samples leaves out any sample whose quality has expired, or "
         "was "
         "written late and is not of the sample's own time. To see them all, name no quality");
   }
-  if (withheld_back_fill) {
-    notices.emplace_back(
-        "latest or values_at gives NULL for a sample that was written late, since later ones may "
-        "have expired: ask a site that keeps them longer, or read what is left from samples");
-  }
+  if (withheld_back_fill) notices.emplace_back(kBackFillNotice);
   return notices;
 }
 

@@ -29,6 +29,7 @@ struct SourceView {
   std::unique_ptr<RemoteSnapshot> snapshot;
   std::shared_ptr<NameTable> all_names;  // once a scan has needed them
   std::vector<SeriesId> absent;          // of those
+  bool is_listed = false;                // in the answer's sources
 };
 
 // What one scan needs of each of its sources.
@@ -38,7 +39,8 @@ struct Needs {
   std::function<std::optional<ScanRequest>(NameTable*)> early_scan;
   // Those of a table's series, below a count, that the scan will read. From any thread.
   std::function<std::vector<SeriesId>(NameTable&, SeriesId)> select;
-  int64_t now_ns = 0;  // as in PinRequest
+  int64_t now_ns = 0;          // as in PinRequest
+  bool names_sources = false;  // which the answer then lists, even without a series that matches
 };
 
 struct NamedView {
@@ -119,10 +121,7 @@ class Query final : public duckdb::ClientContextState {
                                         const NamesWanted& names, const Needs& needs);
   void fetch_names(std::vector<NamedView>& views, const NamesWanted& wanted, const Needs& needs);
   void narrow(NamedView& view, const Needs& needs);
-  void survey(const PinRequest& request);
-  bool is_sighted(size_t source) const {
-    return source < sightings_.size() && sightings_[source].is_pinned;
-  }
+  std::optional<std::vector<std::string>> survey(const PinRequest& request);
   void pin_all(PinsRequest wanted);
   Result<NamedView> open_one(Names names, SourceView& view);
 
@@ -131,8 +130,7 @@ class Query final : public duckdb::ClientContextState {
   const TokenScope scope_;
   std::mutex pin_mutex_;
   std::map<std::string, SourceView> views_;
-  // From a survey: the sources that need no view, in the order of `sources_`.
-  std::vector<Sighting> sightings_;
+  std::map<std::string, SourceTrouble> troubled_;  // from a survey; they have no view
   DirectoryStates surveyed_directories_;
   std::atomic<size_t> pinned_ = 0;
   std::mutex links_mutex_;

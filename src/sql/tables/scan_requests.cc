@@ -19,8 +19,8 @@ ScanRequest request_for(const Query& query, const ScanUse& use, Selection select
     request.sensors = use.mark ? use.mark->sensors : query.sensors();
     request.sensors_are_past = request.sensors != query.sensors();
     if (request.sensors_are_past) request.present_sensors = query.sensors();
-  } else if (!request.scope.patterns.empty() && quality_given(request.kind)) {
-    request.sensors = query.sensors();  // which may declare that field
+  } else if (needs_sensors(request.kind, request.scope)) {
+    request.sensors = query.sensors();
   }
   return request;
 }

@@ -114,34 +114,16 @@ Status energy_total(const CallArguments& given, ScanUse& use) {
   return read_metering<EnergyTotalScan>(given, stop_ns - start_ns, use);
 }
 
+template <void (*Add)(ScanColumns&)>
+void with_columns(ScanUse& use) {
+  Add(use.columns);
+}
+
 void change_columns(ScanUse& use) {
-  use.add_value_columns("", ChangesScan::value);
+  add_value_columns(use.columns, "", ChangesScan::value);
   use.columns.insert(use.columns.end(), {{"op", Shape::text, ChangesScan::op},
                                          {"sequence", Shape::bigint, ChangesScan::sequence},
                                          {"through_ns", Shape::reach, ChangesScan::value}});
-}
-
-void newest_columns(ScanUse& use) {
-  use.add_value_columns("", NewestScan::value);
-  use.columns.push_back({"age", Shape::interval, NewestScan::age_ns});
-}
-
-void latest_columns(ScanUse& use) {
-  newest_columns(use);
-  use.columns.push_back({"passed_over", Shape::timestamp, NewestScan::passed_over_ns});
-}
-
-void trend_columns(ScanUse& use) {
-  using Cells = TrendScan;
-  use.columns.insert(use.columns.end(), {{"mean", Shape::real, Cells::mean},
-                                         {"mean_linear", Shape::real, Cells::mean_linear},
-                                         {"coverage", Shape::real, Cells::coverage},
-                                         {"samples", Shape::bigint, Cells::samples},
-                                         {"min", Shape::real, Cells::min},
-                                         {"min_time", Shape::timestamp, Cells::min_ns},
-                                         {"max", Shape::real, Cells::max},
-                                         {"max_time", Shape::timestamp, Cells::max_ns},
-                                         {"reason", Shape::text, Cells::reason}});
 }
 
 void energy_columns(ScanUse& use) {
@@ -169,8 +151,8 @@ void total_columns(ScanUse& use) {
 
 void correction_columns(ScanUse& use) {
   using Cells = CorrectionsScan;
-  use.add_value_columns("old_", Cells::old_value);
-  use.add_value_columns("new_", Cells::new_value);
+  add_value_columns(use.columns, "old_", Cells::old_value);
+  add_value_columns(use.columns, "new_", Cells::new_value);
   use.columns.insert(use.columns.end(), {{"written_at", Shape::timestamp, Cells::written_ns},
                                          {"corrected_at", Shape::timestamp, Cells::corrected_ns},
                                          {"position", Shape::bigint, Cells::position},
@@ -223,8 +205,8 @@ void amendment_columns(ScanUse& use) {
 
 void conflict_columns(ScanUse& use) {
   using Cells = ConflictsScan;
-  use.add_value_columns("shown_", Cells::shown_value);
-  use.add_value_columns("lost_", Cells::lost_value);
+  add_value_columns(use.columns, "shown_", Cells::shown_value);
+  add_value_columns(use.columns, "lost_", Cells::lost_value);
   use.columns.insert(use.columns.end(), {{"loser", Shape::text, Cells::loser},
                                          {"position", Shape::bigint, Cells::position}});
 }
@@ -252,7 +234,6 @@ unique_ptr<FunctionData> bind(ClientContext& context, TableFunctionBindInput& in
                                 std::holds_alternative<CorrectionsScan>(table.kind) ||
                                 std::holds_alternative<ConflictsScan>(table.kind));
   use->kind = table.kind;
-  use->add_time_columns();
   table.add_columns(*use);
   if (const Status read = read_arguments(table, {context, input}, *use); !read.ok()) {
     use->argument_error = at(input.table_function.name, read);
@@ -298,15 +279,14 @@ void register_scan_tables(ExtensionLoader& loader) {
                                                           {"rests", any},
                                                           {"fillers", any},
                                                           {"serial", text}});
-  const auto sample_columns = [](ScanUse& use) { use.add_value_columns("", SampleScan::value); };
   add("read_series", {}, {}, SensorScan{}, series_columns, nullptr);
   add("read_amendments", {}, {}, AmendmentScan{}, amendment_columns, nullptr);
-  add("read_samples", {}, quality, SampleScan{}, sample_columns, read_samples);
+  add("read_samples", {}, quality, SampleScan{}, with_columns<add_sample_columns>, read_samples);
   add("changes", {}, {{"since", text}, {"until", text}}, ChangesScan{}, change_columns, changes);
-  add("read_latest", {}, quality, NewestScan{}, latest_columns, read_latest);
-  add("values_at", {any}, quality, NewestScan{}, newest_columns, values_at);
+  add("read_latest", {}, quality, NewestScan{}, with_columns<add_latest_columns>, read_latest);
+  add("values_at", {any}, quality, NewestScan{}, with_columns<add_values_at_columns>, values_at);
   add("trend", {any, any, any}, with(quality, {{"hold", any}, {"fillers", any}}), TrendScan{},
-      trend_columns, trend);
+      with_columns<add_trend_columns>, trend);
   add("energy", {any, any}, with(meter, {{"step", any}}), EnergyScan{}, energy_columns, energy);
   add("energy_total", {any, any}, meter, EnergyTotalScan{}, total_columns, energy_total);
   add("read_sensors", {}, {}, SensorScan{}, sensor_columns, nullptr);

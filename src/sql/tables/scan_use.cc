@@ -6,6 +6,7 @@
 #include <duckdb/planner/operator/logical_get.hpp>
 #include <ranges>
 
+#include "query/notices.h"
 #include "query/scan/parts.h"
 #include "sql/tables/cells.h"
 #include "sql/tables/query.h"
@@ -57,43 +58,10 @@ struct ThreadScan final : LocalTableFunctionState {
   size_t row = 0;
 };
 
-bool is_latest(const ScanUse& use) {
-  const auto* newest = use.kind ? std::get_if<NewestScan>(&*use.kind) : nullptr;
-  return newest != nullptr && newest->present;
-}
-
-bool passes_over_a_sample(const Page& latest) {
-  return latest.size() > 0 && std::ranges::any_of(latest.cells[NewestScan::passed_over_ns].type,
-                                                  [](ValueType type) { return type != kNullType; });
-}
-
-// Short of a quality, only a back-fill leaves a sample its age and takes its value.
-bool may_withhold_back_fills(const ScanUse& use) {
-  const auto* newest = use.kind ? std::get_if<NewestScan>(&*use.kind) : nullptr;
-  return newest != nullptr && !newest->quality;
-}
-
-bool withholds_a_value(const Page& newest) {
-  if (newest.cells.size() <= NewestScan::age_ns) return false;
-  const std::vector<ValueType>& values = newest.cells[NewestScan::value].type;
-  const std::vector<ValueType>& ages = newest.cells[NewestScan::age_ns].type;
-  for (size_t row = 0; row < std::min(values.size(), ages.size()); ++row) {
-    if (values[row] == kNullType && ages[row] != kNullType) return true;
-  }
-  return false;
-}
-
 uint32_t wanted_cells(const ScanUse& use, const std::vector<column_t>& column_ids) {
-  uint32_t wanted = is_latest(use) ? 1U << NewestScan::passed_over_ns : 0;
-  for (const column_t id : column_ids) {
-    const ScanColumn& column = use.columns[id];
-    if (column.cell == ScanColumn::kRowTime) continue;
-    const bool two_cells = column.shape == Shape::wide || column.shape == Shape::millionths;
-    wanted |= (two_cells ? 0b11U : 0b1U) << column.cell;
-  }
-  if (may_withhold_back_fills(use) && (wanted & 1U << NewestScan::value) != 0)
-    wanted |= 1U << NewestScan::age_ns;
-  return wanted;
+  uint32_t shown = 0;
+  for (const column_t id : column_ids) shown |= use.columns[id].cells();
+  return use.kind ? with_cells_for_notices(*use.kind, shown) : shown;
 }
 
 // The replicas can work side by side for a single reader, and an aggregate of a few thousand rows
@@ -180,7 +148,8 @@ unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
     return filters.select(context, names, count).series;
   };
   const std::vector<NamedView> views =
-      query.open(sources, {filters.name_match(), early_scan, select, statement_time_ns(context)});
+      query.open(sources, {filters.name_match(), early_scan, select, statement_time_ns(context),
+                           use.filters.names_sources() || use.mark || use.since});
   size_t sources_to_share = 0;
   for (const NamedView& view : views) {
     Result<ScanRequest> request = plan_source(context, use, filters, view);
@@ -220,8 +189,8 @@ bool next_page(Query& query, const ScanUse& use, SharedScan& shared, ThreadScan&
       const Result<std::optional<size_t>> first = thread.scan->next(thread.page);
       if (!first.ok()) query.fail_scan(first.status());
       thread.row = first->value_or(thread.page.size());
-      if (is_latest(use) && passes_over_a_sample(thread.page)) query.passed_over = true;
-      if (may_withhold_back_fills(use) && withholds_a_value(thread.page))
+      if (use.kind && passes_over_a_sample(*use.kind, thread.page)) query.passed_over = true;
+      if (use.kind && withholds_a_back_fill(*use.kind, thread.page))
         query.withheld_back_fill = true;
       if (first->has_value()) return true;
       thread.scan.reset();
@@ -328,21 +297,7 @@ LogicalType type_of(const ScanColumn& column) {
   }
 }
 
-ScanUse::ScanUse(bool timed)
-    : TableUse(Filters(kNameColumnCount, timed)),
-      columns{{"source"}, {"db"}, {"key"}, {"measurement"}, {"tags"}, {"field"}} {}
-
-void ScanUse::add_time_columns() {
-  columns.push_back({"time", Shape::timestamp});
-  columns.push_back({"time_ns", Shape::bigint});
-}
-
-void ScanUse::add_value_columns(const std::string& prefix, int cell) {
-  columns.push_back({prefix + "type", Shape::type_name, cell});
-  columns.push_back({prefix + "value", Shape::real, cell});
-  columns.push_back({prefix + "int_value", Shape::hugeint, cell});
-  columns.push_back({prefix + "text_value", Shape::text, cell});
-}
+ScanUse::ScanUse(bool timed) : TableUse(Filters(kNameColumnCount, timed)) {}
 
 unique_ptr<FunctionData> ScanUse::Copy() const { return make_uniq<ScanUse>(*this); }
 

@@ -6,44 +6,15 @@
 
 namespace weir {
 
-// How a column shows a cell. A cell of another type shows as NULL.
-enum class Shape : uint8_t {
-  name,       // a NameColumn
-  timestamp,  // from nanoseconds
-  interval,   // from nanoseconds
-  bigint,
-  reach,       // the row's time plus the bits of a null, unless those are 0
-  hugeint,     // from an integer or a boolean
-  wide,        // a hugeint whose upper half is in the next cell
-  millionths,  // as `wide`, but a decimal
-  real,        // from any number or a boolean
-  boolean,
-  text,
-  type_name,
-  rank,  // of the row's source and series in the scan. Only a plan adds this column
-};
-
-struct ScanColumn {
-  static constexpr int kRowTime = -1;
-
-  std::string name;
-  Shape shape = Shape::name;
-  int cell = kRowTime;
-};
-
 duckdb::LogicalType type_of(const ScanColumn& column);
 
 struct ScanUse final : TableUse {
   // `timed` if conditions on time and time_ns may narrow the scan.
   explicit ScanUse(bool timed);
 
-  void add_time_columns();
-  // type, value, int_value and text_value, each after `prefix`.
-  void add_value_columns(const std::string& prefix, int cell);
-
   duckdb::unique_ptr<duckdb::FunctionData> Copy() const override;
 
-  std::vector<ScanColumn> columns;
+  ScanColumns columns = name_and_time_columns();
   std::optional<ScanKind> kind;  // absent while a scan reads only names
   std::optional<Mark> mark;
   std::optional<Mark> since;  // for changes

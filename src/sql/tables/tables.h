@@ -25,9 +25,4 @@ struct TableUse : duckdb::TableFunctionData {
 void adopt(duckdb::TableFunction& function);
 bool is_weir_table(const duckdb::TableFunction& function);
 
-// Rounds down to a microsecond.
-inline int64_t floor_micros(int64_t time_ns) {
-  return time_ns / 1000 - (time_ns % 1000 < 0 ? 1 : 0);
-}
-
 }  // namespace weir

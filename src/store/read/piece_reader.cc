@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "span/short_reads.h"
 #include "store/cold/cold_file.h"
 #include "store/read/block_positions.h"
 
@@ -57,6 +58,8 @@ Result<const BlockInfo*> PieceReader::next_block() {
       stored_.cold->rules_out(slice_.lineage_ids, slice_.from_ns)) {
     return nullptr;
   }
+  if (stored_.cold && ShortReads::cache() != nullptr)
+    return too_large("the scan needs the cold store");
   if (!std::exchange(positioned_, true)) {
     WEIR_TRY(report_progress());
     WEIR_TRY(resolve());

@@ -1,0 +1,144 @@
+#include "query/points/chain_picker.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "query/names/key_parts.h"
+
+namespace weir {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::IsSupersetOf;
+
+// Chains whose names the picker fetches a few at a time.
+struct ChainPickerTest : testing::Test {
+  static constexpr uint32_t kChains = 40;
+
+  struct Chain {
+    std::shared_ptr<Catalog> catalog = std::make_shared<Catalog>();
+    uint64_t catalog_id = 1;
+  };
+
+  ChainPickerTest() {
+    auto all = std::make_shared<std::vector<SourceLocation>>();
+    for (uint32_t chain = 0; chain < kChains; ++chain)
+      all->push_back({fmt::format("{:02}", chain), {{"holder", "url"}}});
+    sources = std::move(all);
+  }
+
+  Result<TermsReply> fetch(const std::string& /*url*/, const TermsRequest& request) {
+    const std::scoped_lock lock(mutex);
+    if (is_cut_off) return unavailable("cut off");
+    const auto& [catalog, id] = chains[std::stoul(request.chain.source)];
+    const SeriesId first = id == request.catalog_id ? request.known : 0;
+    const SeriesId end = std::min(first + 7, catalog->size());
+    return TermsReply{id, end, end < catalog->size(), terms_of(*catalog, first, end)};
+  }
+
+  PointsPtr points() {
+    Points now{sources};
+    for (uint32_t chain = 0; chain < kChains; ++chain) {
+      now.chains.push_back({chain,
+                            (*sources)[chain].replicas.data(),
+                            {1, chains[chain].catalog_id, chains[chain].catalog->size()}});
+    }
+    return std::make_shared<const Points>(std::move(now));
+  }
+
+  void add(uint32_t chain, const SeriesView& name) {
+    const std::scoped_lock lock(mutex);
+    chains[chain].catalog->add(name);
+  }
+  std::vector<uint32_t> pick(const NameMatch& match) {
+    return picker->pick(*picker->look_at(points()), match);
+  }
+  void wait_until_covered() {
+    while (!picker->look_at(points())->uncovered.empty()) std::this_thread::sleep_for(1ms);
+  }
+
+  std::vector<uint32_t> those_with(const NameMatch& match) const {
+    const auto allows = [](const NameMatch::Texts& texts, std::string_view text) {
+      return !texts || std::ranges::count(*texts, text) > 0;
+    };
+    std::vector<uint32_t> found;
+    for (uint32_t chain = 0; chain < kChains; ++chain) {
+      for (SeriesId id = 0; id < chains[chain].catalog->size(); ++id) {
+        const SeriesView name = chains[chain].catalog->name(id);
+        size_t parts = 0;
+        visit_parts(name.key, [&](std::string_view tag, std::string_view value) {
+          parts += std::ranges::count_if(match.key_parts, [&](const NameMatch::KeyPart& part) {
+            return part.tag == tag && allows(part.values, value);
+          });
+        });
+        if (allows(match.keys, name.key) && allows(match.fields, name.field) &&
+            allows(match.dbs, name.db) && parts == match.key_parts.size()) {
+          found.push_back(chain);
+          break;
+        }
+      }
+    }
+    return found;
+  }
+
+  std::mutex mutex;
+  std::vector<Chain> chains{kChains};
+  std::atomic<bool> is_cut_off = false;
+  Locations sources;
+  std::optional<ChainPicker> picker{std::in_place, std::bind_front(&ChainPickerTest::fetch, this)};
+};
+
+TEST_F(ChainPickerTest, OnceItHasTheNamesItPicksOnlyTheChainsThatHaveThem) {
+  for (uint32_t chain = 0; chain < kChains; ++chain) {
+    for (int bay = 0; bay < 20; ++bay)
+      add(chain, {"db", fmt::format("feeder,bay={},site={}", bay, chain), "amps"});
+  }
+  add(7, {"", R"(a\ b,c\==d\,e)", "v"});
+  EXPECT_EQ(pick({.keys = {{"absent"}}}).size(), kChains);
+  wait_until_covered();
+  EXPECT_THAT(pick({.keys = {{"absent"}}}), IsEmpty());
+  EXPECT_THAT(pick({.keys = {{"feeder,bay=3,site=9", "feeder,bay=0,site=2"}}}), ElementsAre(2, 9));
+  EXPECT_THAT(pick({.fields = {{"amps"}}, .key_parts = {{"bay", {"3"}}, {"site", {"5"}}}}),
+              ElementsAre(5));
+  EXPECT_THAT(pick({.key_parts = {{"", {"a b"}}, {"c=", {"d,e"}}}}), ElementsAre(7));
+  EXPECT_THAT(pick({.key_parts = {{"bay", {"25"}}}}), IsEmpty());  // only a site has that value
+  EXPECT_EQ(pick({.dbs = {{"db"}}}).size(), kChains);
+}
+
+TEST_F(ChainPickerTest, AChainWithNewOrOtherNamesIsPickedUntilTheyAreFetched) {
+  add(3, {"", "old", "v"});
+  add(4, {"", "old", "v"});
+  wait_until_covered();
+  is_cut_off = true;
+  add(3, {"", "new", "v"});
+  chains[4] = {.catalog_id = 2};
+  add(4, {"", "other", "v"});
+  EXPECT_THAT(pick({.keys = {{"absent"}}}), ElementsAre(3, 4));
+  is_cut_off = false;
+  wait_until_covered();
+  EXPECT_THAT(pick({.keys = {{"new"}}}), ElementsAre(3));
+  EXPECT_THAT(pick({.keys = {{"other"}}}), ElementsAre(4));
+}
+
+TEST_F(ChainPickerTest, NoSeriesIsMissedWhileChainsGrowOrTheIndexIsFull) {
+  for (const size_t terms_max : {ChainIndex::kTermsMax, size_t{100}}) {
+    picker.emplace(std::bind_front(&ChainPickerTest::fetch, this), terms_max);
+    std::mt19937 random(terms_max);
+    const auto word = [&](int count) { return std::to_string(random() % count); };
+    const auto key = [&] { return fmt::format("m{},a={},b={}", word(3), word(9), word(30)); };
+    for (int step = 0; step < 600; ++step) {
+      add(random() % kChains, {word(2), key(), word(4)});
+      NameMatch match{.fields = {{word(4), word(4)}}};
+      if (random() % 2 == 0) match.keys = {{key(), key(), key()}};
+      if (random() % 2 == 0) match.key_parts.push_back({"b", {word(30)}});
+      if (random() % 2 == 0) match.key_parts.push_back({"", {"m" + word(3)}});
+      if (random() % 2 == 0) match.dbs = {{word(2)}};
+      ASSERT_THAT(pick(match), IsSupersetOf(those_with(match)));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace weir

@@ -1,0 +1,114 @@
+#include "sql/small/small_statements.h"
+
+#include "query/scan/joined_scan.h"
+#include "query/sensors/sensor_history.h"
+#include "sql/small/small_batches.h"
+
+namespace weir {
+namespace {
+
+constexpr size_t kOutlineBytesMax = size_t{4} << 20;
+constexpr size_t kBytesPerEntry = 128;
+// A miss costs up to a short scan. One in 64 is little beside what the worker then does.
+constexpr int kMissesMax = 6;
+
+SurveyQuestion question_for(const SmallStatement& statement, int64_t now_ns,
+                            const TokenScope& scope, SensorsVersion sensors) {
+  ScanRequest scan{.selection = statement.range,
+                   .kind = statement.kind,
+                   .wanted_cells = statement.wanted_cells,
+                   .sensors = needs_sensors(statement.kind, scope) ? sensors : kNoSensors,
+                   .scope = scope};
+  SurveyQuestion question{{.names = NamesWanted{statement.match},
+                           .early_scan = std::move(scan),
+                           .now_ns = now_ns,
+                           .is_only_scan = true},
+                          statement.sources,
+                          statement.sources.has_value()};
+  if (question.sources) {
+    std::erase_if(*question.sources, [&](const auto& name) { return !scope.has_source(name); });
+  } else if (!scope.sources.empty()) {
+    std::ranges::sort(question.sources.emplace(scope.sources));
+  }
+  return question;
+}
+
+}  // namespace
+
+auto SmallStatements::find(const std::string& outline) -> std::shared_ptr<Outline> {
+  const std::shared_lock lock(mutex_);
+  const auto found = outlines_.find(outline);
+  return found != outlines_.end() ? found->second : nullptr;
+}
+
+void SmallStatements::admit(const SmallStatement& statement,
+                            const std::vector<ColumnInfo>& columns) {
+  const auto shows = [](const Pick& pick, const ColumnInfo& column) {
+    return pick.type() == column.type && column.scale == 0;
+  };
+  if (find(statement.outline) || !std::ranges::equal(statement.picks, columns, shows)) return;
+  // The names of its columns are no longer than it is.
+  const size_t bytes = 2 * statement.outline.size() + (columns.size() + 1) * kBytesPerEntry;
+  const std::scoped_lock lock(mutex_);
+  outline_bytes_ += bytes;
+  if (outline_bytes_ > kOutlineBytesMax) {
+    outlines_.clear();
+    outline_bytes_ = bytes;
+  }
+  outlines_.emplace(statement.outline, new Outline{columns});
+}
+
+Result<std::optional<SmallAnswer>> SmallStatements::answer(const SmallStatement& statement,
+                                                           int64_t now_ns, const TokenScope& scope,
+                                                           absl::FunctionRef<Status()> may_go_on) {
+  const std::shared_ptr<Outline> outline = find(statement.outline);
+  const Locations presumed = sources_.published();
+  if (outline == nullptr || presumed == nullptr) return std::nullopt;
+  if (outline->to_skip > 0) {
+    --outline->to_skip;
+    return std::nullopt;
+  }
+  const SensorsVersion sensors = sensors_of(*presumed);
+  SurveyQuestion question = question_for(statement, now_ns, scope, sensors);
+  if (surveys_.is_stuck(question.sources)) return std::nullopt;
+  WEIR_ASSIGN(const Surveyed surveyed, surveys_.ask(std::move(question), may_go_on));
+  Result<SmallAnswer> answer = put_together(surveyed, statement, sensors);
+  if (!answer.ok()) {
+    const int misses = outline->misses;
+    outline->to_skip = (1 << misses) - 1;
+    outline->misses = std::min(misses + 1, kMissesMax);
+    return std::nullopt;
+  }
+  if (outline->misses > 0) outline->misses = 0;
+  answer->columns = {outline, &outline->columns};
+  ++answered_;
+  return *std::move(answer);
+}
+
+Result<SmallAnswer> SmallStatements::put_together(const Surveyed& surveyed,
+                                                  const SmallStatement& statement,
+                                                  SensorsVersion sensors) {
+  if (sensors_of(*surveyed.sources) != sensors) return unavailable("the sensor catalog is new");
+  // A worker would pin the other end too, and name it in the scan.
+  if (follows_aliases(statement.kind) && has_linked_source(surveyed, sensors))
+    return too_large("an alias may lead to another source");
+  WEIR_ASSIGN(FoundRows found, gather_rows(surveyed, statement));
+  WEIR_ASSIGN(std::vector<std::string> batches, encode_batches(found, statement));
+  return SmallAnswer{.batches = std::move(batches), .outcome = std::move(found.outcome)};
+}
+
+bool SmallStatements::has_linked_source(const Surveyed& surveyed, SensorsVersion sensors) {
+  const std::scoped_lock lock(links_mutex_);
+  if (linked_in_ != sensors) {
+    const Result<SensorHistory::CatalogPtr> catalog = sources_.sensors().catalog(sensors);
+    if (!catalog.ok()) return true;
+    linked_in_ = sensors;
+    linked_.clear();
+    for (const auto& [from, to] : (*catalog)->linked_sources()) linked_.insert({from, to});
+  }
+  return std::ranges::any_of(surveyed.answer.finds.pins, [&](const PinsReply::Pin& pin) {
+    return linked_.contains((*surveyed.sources)[pin.source].source);
+  });
+}
+
+}  // namespace weir

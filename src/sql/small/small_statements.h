@@ -1,0 +1,64 @@
+// Answers small statements in the node, with no worker (journal/small-statements.md).
+//
+// It gives only right answers. The first statement of each outline goes to a worker, which says
+// whether that is allowed and names its columns. So does any that turns out to be large or to fail,
+// and the worker then gives its answer or its error.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <shared_mutex>
+
+#include "query/points/survey.h"
+#include "sql/protocol/worker_protocol.h"
+#include "sql/small/small_statement.h"
+
+namespace weir {
+
+struct SmallAnswer {
+  std::shared_ptr<const std::vector<ColumnInfo>> columns;
+  std::vector<std::string> batches;  // as `decode_batch` reads them
+  QueryOutcome outcome;
+};
+
+// Thread-safe.
+class SmallStatements {
+ public:
+  SmallStatements(Surveys& surveys, const Sources& sources)
+      : surveys_(surveys), sources_(sources) {}
+
+  // Blocks. Nothing if a worker must answer it. An error is that of `may_go_on`, or says that this
+  // node can answer no statement just now.
+  Result<std::optional<SmallAnswer>> answer(const SmallStatement& statement, int64_t now_ns,
+                                            const TokenScope& scope,
+                                            absl::FunctionRef<Status()> may_go_on);
+  // A worker has begun to answer it, with these columns.
+  void admit(const SmallStatement& statement, const std::vector<ColumnInfo>& columns);
+
+  uint64_t answered() const { return answered_; }
+
+ private:
+  struct Outline {
+    std::vector<ColumnInfo> columns;
+    // After a run of misses, so many of its statements go straight to a worker.
+    std::atomic<int> misses = 0;
+    std::atomic<int> to_skip = 0;
+  };
+
+  std::shared_ptr<Outline> find(const std::string& outline);
+  Result<SmallAnswer> put_together(const Surveyed& surveyed, const SmallStatement& statement,
+                                   SensorsVersion sensors);
+  bool has_linked_source(const Surveyed& surveyed, SensorsVersion sensors);
+
+  Surveys& surveys_;
+  const Sources& sources_;
+  std::atomic<uint64_t> answered_ = 0;
+  std::shared_mutex mutex_;
+  absl::flat_hash_map<std::string, std::shared_ptr<Outline>> outlines_;
+  size_t outline_bytes_ = 0;
+  std::mutex links_mutex_;
+  SensorsVersion linked_in_ = kNoSensors;
+  std::set<std::string> linked_;  // the sources at either end of an alias between two
+};
+
+}  // namespace weir

@@ -1,0 +1,152 @@
+"""A node answers small statements by itself, and just as a worker would."""
+
+import contextlib
+import os
+import random
+import re
+import urllib.parse
+
+import psycopg
+import pytest
+from test_crowds import hold_a_worker
+from test_scoped_tokens import add, logged
+from test_sensors import declare
+from test_sql_formats import read_arrow
+
+from harness import Connection, wait_until
+from harness.small_statements import KEYS, START_NS, Statement, draw_lines
+
+FORMS = int(os.environ.get("WEIR_SMALL_FORMS", 120))
+LATEST = "SELECT source, value FROM latest WHERE key = 'lone' AND field = 'v' AND db = 'a'"
+
+
+def answered_by_itself(node):
+    return node.metrics()["weir_sql_small_statements_total"]
+
+
+def by_itself(node, ask):
+    """The first answer that no worker gave."""
+
+    def attempt():
+        before, answer = answered_by_itself(node), ask()
+        return answered_by_itself(node) > before and [answer]
+
+    return wait_until(attempt, "an answer without a worker")[0]
+
+
+@pytest.fixture(scope="module")
+def node(shared_cluster):
+    chance = random.Random(1)
+    for plant, keys in zip(shared_cluster.substations, (KEYS[:4], KEYS[2:])):
+        plant.write(draw_lines(chance, keys), db="a")
+        plant.write(draw_lines(chance, keys[:2]), db="b")
+        plant.write(f"{keys[0]} v=1 {START_NS * 2}", db="b")  # which `latest` passes over
+        shared_cluster.wait_current(plant)
+    declare(shared_cluster.office[0], "pattern,hold\nlone *,2m\n")
+    return shared_cluster.office[0]
+
+
+def compare(node, seed, ask):
+    """`ask` gives a statement's rows, or nothing for an error, and all else that it answers."""
+    values, before, answers = random.Random(seed), answered_by_itself(node), 0
+    for form in range(seed * FORMS, (seed + 1) * FORMS):
+        for _ in range(4):
+            statement = Statement(form, values)
+            (rows, rest), (expected, expected_rest) = (
+                ask(statement, statement.text(in_a_worker)) for in_a_worker in (False, True)
+            )
+            if rows is not None and expected is not None and not statement.is_ordered:
+                rows, expected = sorted(rows, key=repr), sorted(expected, key=repr)
+            assert (rest, rows) == (expected_rest, expected), (
+                statement.text(),
+                statement.parameters,
+                statement.zone,
+            )
+            answers += bool(rows)
+    assert answers > FORMS and answered_by_itself(node) - before > 2 * FORMS
+
+
+def without_ages(statement, names, rows):
+    """They grow from one statement to the next."""
+    varies = [statement.is_of_now and name == "age" for name in names]
+    return [[cell is None if odd else cell for cell, odd in zip(row, varies)] for row in rows]
+
+
+def post(http, statement, text, **options):
+    options |= {f"param{n + 1}": value for n, value in enumerate(statement.parameters)}
+    query = urllib.parse.urlencode(options | {"time_zone": statement.zone})
+    return http.request("POST", f"/sql?{query}", text)
+
+
+@pytest.mark.parametrize("seed, scope", enumerate([(), ("--source", "s02"), ("--match", "m,* v")]))
+def test_random_statements_get_a_workers_answer_over_http(node, seed, scope):
+    http = Connection(node.http, add(node, f"reader{seed}", *scope))
+
+    def ask(statement, text):
+        got = post(http, statement, text)
+        if got.status != 200:
+            return None, got.status
+        body = got.json()
+        rows = without_ages(statement, body["columns"], body["rows"])
+        return rows, (body["columns"], list(body["sources"]), body["notices"])
+
+    compare(node, seed, ask)
+
+
+def test_arrows_own_library_reads_a_workers_answer(node):
+    http = node.connect()
+    for text in (
+        "FROM samples WHERE tags['bay'] IN ('2', 'Ö,=\"x') AND time_ns < 9",
+        "FROM trend('2024-10-27', '2024-10-27 01:00', '20 minutes') WHERE key = 'lone'",
+        "SELECT key, sum(int_value) FROM samples WHERE measurement = 'm' GROUP BY 1 ORDER BY 1",
+    ):
+        own = by_itself(node, lambda: http.request("POST", "/sql?format=arrow", text).ok().body)
+        workers = http.request("POST", "/sql?format=arrow", text.replace("WHERE", "WHERE true AND"))
+        table = read_arrow(own, last=99)
+        assert table["count"] > 1 and table == read_arrow(workers.ok().body, last=99)
+
+
+@pytest.mark.parametrize("seed, binary", [(4, False), (5, True)])
+def test_random_statements_get_a_workers_answer_when_prepared_for_postgresql(node, seed, binary):
+    with psycopg.connect(node.pg, autocommit=True) as session:
+
+        def ask(statement, text):
+            session.execute(f"SET TimeZone = '{statement.zone}'")
+            named = {f"p{n + 1}": value for n, value in enumerate(statement.parameters)}
+            try:
+                cursor = session.execute(
+                    re.sub(r"\$(\d+)", r"%(p\1)s", text), named, prepare=True, binary=binary
+                )
+            except psycopg.Error as error:
+                return None, error.sqlstate
+            columns = [(column.name, column.type_code) for column in cursor.description]
+            return without_ages(statement, [name for name, _ in columns], cursor), columns
+
+        compare(node, seed, ask)
+
+
+def test_sources_are_those_that_are_named_or_have_a_series_that_matches(node):
+    for condition, sources in (
+        (f"key = '{KEYS[0]}'", ["s01"]),
+        ("key = 'absent'", []),
+        ("key = 'absent' AND source = 's02'", ["s02"]),
+        ("key = 'lone' AND time_ns = 5", ["s01", "s02"]),
+    ):
+        statement = f"SELECT value FROM samples WHERE {condition}"
+        assert list(by_itself(node, lambda: node.sql(statement))["sources"]) == sources
+        assert list(node.sql(f"{statement} AND value < 9")["sources"]) == sources
+    assert list(node.sql("SELECT mark()")["sources"]) == ["s01", "s02"]
+
+
+def test_it_is_logged_and_needs_no_worker(start_cluster):
+    cluster = start_cluster(settings={"sql.workers": 1})
+    node, plant = cluster.office[0], cluster.substations[0]
+    plant.write("lone v=7 1", db="a")
+    cluster.wait_current(plant)
+    token = add(node, "ada")
+    node.sql(LATEST)
+    with contextlib.ExitStack() as stack:
+        hold_a_worker(node, stack)
+        assert node.post("/sql", LATEST, token=token).ok().json()["rows"] == [["s01", 7]]
+    [line] = [line for line in logged(node, "--name", "ada") if line["event"] == "statement"]
+    assert (line["statement"], line["rows"]) == (LATEST, 1)
