@@ -56,6 +56,7 @@ struct Surveys::Job {
         all.pins.push_back(std::move(pin));
       }
     } else {
+      outcome->has_lost_holder = true;
       all.left.insert(all.left.end(), errand.sources.begin(), errand.sources.end());
     }
     end_step(lock);
@@ -84,6 +85,13 @@ Surveys::Surveys(Barrier& barrier, Holders& holders, std::string own_url)
 
 Result<Surveyed> Surveys::ask(SurveyQuestion question, absl::FunctionRef<Status()> may_go_on) {
   const std::shared_ptr<Job> job(new Job{std::move(question)});
+  Result<Surveyed> outcome = try_once(job, may_go_on);
+  if (!outcome.ok() || !outcome->has_lost_holder || is_own_scan_hung()) return outcome;
+  return try_once(std::shared_ptr<Job>(new Job{job->question}), may_go_on);
+}
+
+Result<Surveyed> Surveys::try_once(const std::shared_ptr<Job>& job,
+                                   absl::FunctionRef<Status()> may_go_on) {
   barrier_.pass(job->question.sources, [this, job](const Result<PointsPtr>& points) {
     if (points.ok()) return route(job, *points);
     std::unique_lock lock(job->mutex);
@@ -169,8 +177,10 @@ void Surveys::route(const std::shared_ptr<Job>& job, const PointsPtr& points) {
   }
 }
 
+bool Surveys::is_own_scan_hung() { return couriers_.busy_for(own_url_) >= kOwnScanMax; }
+
 void Surveys::give_up_if_hung(Job& job) {
-  if (couriers_.busy_for(own_url_) < kOwnScanMax) return;
+  if (!is_own_scan_hung()) return;
   std::unique_lock lock(job.mutex);
   const auto own = std::ranges::find_if(
       job.errands, [this](const Job::Errand& errand) { return *errand.url == own_url_; });

@@ -29,6 +29,7 @@ struct SurveyQuestion {
 struct Surveyed {
   Locations sources;  // which the answer's indexes are into
   SurveyAnswer answer;
+  bool has_lost_holder = false;  // so some chains are left for no fault of the statement
 };
 
 // Thread-safe.
@@ -38,14 +39,17 @@ class Surveys {
   Surveys(Barrier& barrier, Holders& holders, std::string own_url);
 
   // Blocks, and meanwhile asks `may_go_on` now and then. Its error and the barrier's are the only
-  // ones: a chain that fails in any way is `left`.
+  // ones: a chain that fails in any way is `left`. If a holder fails, it first passes the barrier
+  // once more, which then names another.
   Result<Surveyed> ask(SurveyQuestion question, absl::FunctionRef<Status()> may_go_on);
   bool is_stuck(const WantedSources& sources) { return barrier_.is_stuck(sources); }
 
  private:
   struct Job;
 
+  Result<Surveyed> try_once(const std::shared_ptr<Job>& job, absl::FunctionRef<Status()> may_go_on);
   void route(const std::shared_ptr<Job>& job, const PointsPtr& points);
+  bool is_own_scan_hung();
   void give_up_if_hung(Job& job);
 
   Barrier& barrier_;

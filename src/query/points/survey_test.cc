@@ -103,6 +103,15 @@ TEST_F(SurveyTest, WhatOneNodeCannotPinGoesToTheNext) {
   while (asker.surveys().is_stuck({{"2"}})) std::this_thread::yield();
 }
 
+TEST_F(SurveyTest, AHolderThatFailsAfterTheBarrierCostsNoWorker) {
+  asker.slowness = 300ms;
+  auto answer = std::async(std::launch::async, [&] { return look_for("short"); });
+  while (first.pin_count < 3) std::this_thread::yield();
+  std::this_thread::sleep_for(50ms);
+  first.crash();
+  EXPECT_THAT(pinned(answer.get()), ElementsAre(0, 1, 2, 3));
+}
+
 TEST_F(SurveyTest, AChainThatHangsDelaysNoStatementThatNamesAnother) {
   first.slowness = 300ms;
   auto slow = std::async(std::launch::async, [&] { return look_for("short"); });

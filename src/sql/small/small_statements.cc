@@ -72,6 +72,7 @@ Result<std::optional<SmallAnswer>> SmallStatements::answer(const SmallStatement&
   SurveyQuestion question = question_for(statement, now_ns, scope, sensors);
   if (surveys_.is_stuck(question.sources)) return std::nullopt;
   WEIR_ASSIGN(const Surveyed surveyed, surveys_.ask(std::move(question), may_go_on));
+  if (surveyed.has_lost_holder) return std::nullopt;
   Result<SmallAnswer> answer = put_together(surveyed, statement, sensors);
   if (!answer.ok()) {
     const int misses = outline->misses;

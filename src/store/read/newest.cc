@@ -53,19 +53,21 @@ class Search {
                .progress = &progress} {}
 
   Status run(std::span<Seeker* const> seekers) {
-    WEIR_ASSIGN(deletions_, DeletionIndex::of_all(parts_, selection_, *slice_.progress));
     const PieceList& pieces = parts_.pieces;
+    const size_t first = first_unknown(seekers);
+    if (first == pieces.size()) return ok();
+    WEIR_ASSIGN(deletions_, DeletionIndex::of_all(parts_, selection_, *slice_.progress));
     const std::vector<int64_t> sure_until =
         counted_ == Counted::all ? std::vector<int64_t>() : surely_plausible_until(parts_);
     std::vector<int64_t> latest_through(pieces.size());  // in this piece or an older one
-    for (size_t i = 0; i < pieces.size(); ++i) {
-      latest_through[i] = std::max(i > 0 ? latest_through[i - 1] : kTimeMin,
+    for (size_t i = first; i < pieces.size(); ++i) {
+      latest_through[i] = std::max(i > first ? latest_through[i - 1] : kTimeMin,
                                    std::min(pieces[i].stored.header().max_time_ns, slice_.to_ns));
     }
     ReadAhead ahead;
     std::vector<const Cover*> covers = covers_of(parts_, slice_.from_ns, slice_.to_ns);
     size_t cover_begin = 0;  // of the last one
-    for (size_t i = pieces.size(); i-- > 0;) {
+    for (size_t i = pieces.size(); i-- > first;) {
       if (latest_through[i] < slice_.from_ns) break;
       const Piece& piece = pieces[i];
       if (i + 1 == pieces.size() || piece.era != pieces[i + 1].era) {
@@ -102,6 +104,16 @@ class Search {
   Position last_read_of(const Piece& piece) const {
     const EraView& era = parts_.eras[piece.era];
     return era.shown(std::min(piece.stored.range().last, era.limit));
+  }
+
+  // The pieces before it hold nothing that some seeker does not know of.
+  size_t first_unknown(std::span<Seeker* const> seekers) const {
+    Position known{UINT64_MAX};
+    for (const Seeker* seeker : seekers) known = std::min(known, seeker->known_through);
+    if (known == Position{}) return 0;
+    size_t first = parts_.pieces.size();
+    while (first > 0 && last_read_of(parts_.pieces[first - 1]) > known) --first;
+    return first;
   }
 
   void open_era(size_t era, std::span<Seeker* const> seekers) {
