@@ -1,10 +1,14 @@
 """A node answers small statements by itself, and just as a worker would."""
 
+import collections
 import contextlib
 import os
 import random
 import re
+import threading
+import time
 import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -150,3 +154,65 @@ def test_it_is_logged_and_needs_no_worker(start_cluster):
         assert node.post("/sql", LATEST, token=token).ok().json()["rows"] == [["s01", 7]]
     [line] = [line for line in logged(node, "--name", "ada") if line["event"] == "statement"]
     assert (line["statement"], line["rows"]) == (LATEST, 1)
+
+
+def test_while_nodes_fail_no_read_goes_back_or_misses_a_new_series(start_cluster):
+    """Each write adds a series, and raises a counter in the same request."""
+    cluster = start_cluster(substations=3)
+    done, written, shown, lock = threading.Event(), [0] * 3, [0] * 3, threading.Lock()
+    answers = collections.Counter()
+
+    def write(site):
+        while not done.wait(0.02):
+            turn = written[site] + 1
+            written[site] = turn
+            cluster.substations[site].write(
+                f"count,site={site} v={turn}i {turn}\nnew,site={site},turn={turn} v={turn}i 1"
+            )
+
+    def read(seed):
+        chance = random.Random(seed)
+        while not done.is_set():
+            site, node = chance.randrange(3), chance.choice(cluster.office)
+            floor = shown[site]
+            names = chance.choice([f"'count,site={site}'", f"'new,site={site},turn={floor}'"])
+            try:
+                got = node.post("/sql", f"SELECT max(int_value) FROM samples WHERE key = {names}")
+            except ConnectionError:
+                continue
+            assert got.status in (200, 503), got.text
+            if got.status == 200:
+                value = got.json()["rows"][0][0] or 0
+                assert floor <= value <= written[site], (node, names, floor, value)
+                with lock:
+                    shown[site] = max(shown[site], value)
+                    answers[node] += 1
+
+    def let_each_answer(nodes):
+        before, floors = answers.copy(), list(shown)
+
+        def has_gone_on():
+            grown = all(now > then for now, then in zip(shown, floors))
+            return grown and all(answers[node] > before[node] + 20 for node in nodes)
+
+        wait_until(lambda: has_gone_on() or any(task.done() for task in tasks), "answers")
+
+    with ThreadPoolExecutor(11) as pool:
+        tasks = [pool.submit(write, site) for site in range(3)]
+        tasks += [pool.submit(read, seed) for seed in range(8)]
+        try:
+            for victim in (cluster.replicas("s01")[0], cluster.replicas("s02")[1]):
+                let_each_answer(cluster.office)
+                victim.pause()
+                time.sleep(1.5)
+                victim.resume()
+                let_each_answer(cluster.office)
+                victim.kill()
+                let_each_answer(set(cluster.office) - {victim})
+                victim.start()
+            let_each_answer(cluster.office)
+        finally:
+            done.set()
+    for task in tasks:
+        task.result()
+    assert sum(map(answered_by_itself, cluster.office)) > answers.total() / 4
