@@ -128,6 +128,7 @@ void SelectPlan::trace_chain() {
   planned_filters_ = scan.bind_data->Cast<TableUse>().filters;
   prepare_to_skip_sort();
   prepare_to_stream_groups();
+  window_streams_ = WindowStreams::find(*prepared_->physical_plan, chain_);
 }
 
 void SelectPlan::prepare_to_stream_groups() {
@@ -199,6 +200,7 @@ bool SelectPlan::open(ClientContext& context) {
     time_groups_->set_cuts(size.cuts_ns);
     put_at(groups_index_, size.cuts_ns.empty() ? *chain_[groups_index_] : *time_groups_);
   }
+  if (window_streams_) window_streams_->choose(context, size.selected);
   return size.parts > 1;
 }
 

@@ -5,6 +5,7 @@
 
 #include "sql/engine/serial_run.h"
 #include "sql/pushdown/lifting.h"
+#include "sql/pushdown/window_streams.h"
 #include "sql/tables/tables.h"
 
 namespace weir {
@@ -62,6 +63,7 @@ class SelectPlan {
   size_t sort_index_ = 0;
   duckdb::PhysicalOperator* instead_of_sort_ = nullptr;
   bool skips_sort_ = false;
+  std::unique_ptr<WindowStreams> window_streams_;
   bool can_run_serially_ = false;
   std::unique_ptr<SerialRun> serial_run_;
 };

@@ -9,6 +9,7 @@
 #include <random>
 
 #include "sql/duckdb_repairs/calendar.h"
+#include "sql/duckdb_repairs/local_days.h"
 #include "sql/test_database.h"
 
 namespace weir::test_query {
@@ -88,6 +89,38 @@ const std::map<std::string, std::vector<std::string>> kGrammar{
       "FROM <rows>) WHERE <where>",
       "WITH c AS (FROM <rows>) SELECT key FROM c WHERE <where> <set> SELECT key FROM c WHERE "
       "<where>"}},
+    {"series",
+     {"source, key", "key, source", "source, measurement, tags['bay']", "source || key",
+      "source, key, type"}},
+    {"by", {"time", "time_ns", "time, time_ns", "time_ns DESC"}},
+    {"step", {"0", "1", "2", "7", "130", "-1"}},
+    {"edge", {"1", "2", "5", "130"}},
+    {"frame",
+     {"", "ROWS UNBOUNDED PRECEDING", "ROWS <edge> PRECEDING", "ROWS CURRENT ROW",
+      "ROWS BETWEEN <edge> PRECEDING AND <edge> FOLLOWING",
+      "ROWS BETWEEN <edge> PRECEDING AND <edge> PRECEDING",
+      "ROWS BETWEEN CURRENT ROW AND <edge> FOLLOWING",
+      "ROWS BETWEEN UNBOUNDED PRECEDING AND <edge> FOLLOWING",
+      "ROWS BETWEEN UNBOUNDED PRECEDING AND <edge> PRECEDING",
+      "ROWS <edge> PRECEDING EXCLUDE CURRENT ROW"}},
+    {"shift", {"lag", "lead"}},
+    {"shifted", {"<number>", "value", "time", "<name>", "tags['bay']", "[time_ns, 1]"}},
+    {"call",
+     {"<shift>(<shifted>)", "<shift>(<shifted>, <step>)", "<shift>(value, <step>, <n>)",
+      "<shift>(text_value, 1, <text>)", "row_number()", "count(*)", "count(<name>)",
+      "sum(<number>)", "avg(value)", "min(<number>)", "max(<clock>)", "max(<name>)",
+      "bool_or(<test>)", "sum(value) FILTER (<test>)", "count(*) FILTER (<test>)"}},
+    {"over", {"OVER (PARTITION BY <series> ORDER BY <by> <frame>)"}},
+    {"windows",
+     {"SELECT source, key, time_ns, <call> <over> FROM samples WHERE <where>",
+      "SELECT source, key, time_ns, <call> OVER w, <call> OVER w, <call> OVER (w <frame>) FROM "
+      "samples WHERE <where> "
+      "WINDOW w AS (PARTITION BY <series> ORDER BY <by>)",
+      "SELECT source, key, time_ns, <call> <over>, <call> <over> FROM samples",
+      "SELECT key, time_ns, <call> OVER (ORDER BY <by> <frame>) FROM samples "
+      "WHERE source = 's01' AND key = <text> AND (<where>)",
+      "SELECT source, key, time_ns, sum(changed::INT) <over> FROM (SELECT *, "
+      "value <> <shift>(value) <over> AS changed FROM samples WHERE <where>) WHERE <where>"}},
     {"set", {"UNION", "UNION ALL", "EXCEPT", "EXCEPT ALL", "INTERSECT"}},
 };
 // NOLINTEND(bugprone-suspicious-missing-comma)
@@ -135,6 +168,7 @@ class UnoptimizedTest : public DatabaseTest {
     }
     hold(std::move(writes));
     duckdb::ExtensionLoader loader(*plain_.instance, "test");
+    mend_local_days(loader);
     mend_calendar_functions(loader);
     ask_plain("PRAGMA disable_optimizer");
     for (const char* table : {"samples", "latest"}) copy(table);
@@ -201,6 +235,8 @@ TEST_F(UnoptimizedTest, RandomStatementsGiveTheSameRows) { compare("<statement>"
 TEST_F(UnoptimizedTest, RandomConditionsOnTimesPickTheSameRows) {
   compare("SELECT count(*) FROM samples WHERE <clock> <op> <time>", 1000);
 }
+
+TEST_F(UnoptimizedTest, RandomWindowsOverSeriesGiveTheSameRows) { compare("<windows>", 600); }
 
 }  // namespace
 }  // namespace weir::test_query

@@ -11,10 +11,11 @@ namespace {
 using namespace duckdb;
 
 ScanRequest request_for(const Query& query, const ScanUse& use, Selection selection) {
-  ScanRequest request{.selection = std::move(selection),
-                      .kind = use.kind.value_or(SampleScan{}),
-                      .may_be_cut = use.may_be_cut && query.threads() > 1,
-                      .scope = query.scope()};
+  ScanRequest request{
+      .selection = std::move(selection),
+      .kind = use.kind.value_or(SampleScan{}),
+      .may_be_cut = (use.may_be_cut || use.is_read_by_series) && query.threads() > 1,
+      .scope = query.scope()};
   if (heeds_sensors(request.kind)) {
     request.sensors = use.mark ? use.mark->sensors : query.sensors();
     request.sensors_are_past = request.sensors != query.sensors();

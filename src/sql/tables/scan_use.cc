@@ -96,8 +96,9 @@ void share_out(Part whole, const ScanUse& use, size_t sources, SharedScan& share
   const size_t threads = ((shared.threads_max - 1) / sources + 1) * copies.size();
   // Many small parts keep a thread's groups of one time together, and few.
   for (Selection& some :
-       extent.cuts_ns.empty()
-           ? plan_parts(selection, threads, gives_row_per_series(use))
+       extent.cuts_ns.empty() ? plan_parts(selection, threads, gives_row_per_series(use))
+       : use.is_read_by_series
+           ? split(selection, selection.series.size())
            : cut_by_time(selection, extent.cuts_ns, is_partial ? threads : SIZE_MAX)) {
     if (some.from_ns > selection.from_ns) shared.cuts_ns.push_back(some.from_ns);
     whole.view.snapshot = copies[shared.parts.size() % copies.size()];
@@ -308,6 +309,7 @@ ScanSize open_scan(ClientContext& context, TableFunctionInitInput& input, bool o
   ScanSize size{.parts = shared->MaxThreads()};
   for (const Part& part : scan.parts) {
     size.series += part.request.selection.series.size();
+    size.selected.push_back({part.view.names.get(), part.request.selection.series});
   }
   if (scan.cuts_ns.size() + 1 == scan.parts.size()) size.cuts_ns = scan.cuts_ns;
   Query::of(context).opened_scan = std::move(shared);

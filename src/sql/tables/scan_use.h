@@ -21,13 +21,20 @@ struct ScanUse final : TableUse {
   // A statement is described with NULL for its parameters, so a bad argument fails only on running.
   Status argument_error;
   bool joins_only_constants = false;  // no join above it has a table on its other side
-  bool may_be_cut = false;  // by time: nothing above it needs a series' rows in their order
+  bool may_be_cut = false;         // by time: nothing above it needs a series' rows in their order
+  bool is_read_by_series = false;  // by a window, so a long scan gets a thread for each series
+};
+
+struct SelectedSeries {
+  NameTable* names = nullptr;
+  std::span<const SeriesId> series;
 };
 
 struct ScanSize {
   size_t parts = 0;  // for as many threads
   size_t series = 0;
   std::vector<int64_t> cuts_ns;  // between the parts, if each has later times than the one before
+  std::vector<SelectedSeries> selected;  // by each part, until the scan runs
 };
 
 // Pins and selects ahead of DuckDB, for a plan that has no other scan. If the plan `only_passes_on`
