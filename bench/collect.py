@@ -25,6 +25,7 @@ def run(cluster: Cluster, count: int, seconds: int) -> None:
     pmus = [Pmu([Unit(n, phasors=PHASORS)], stream=n) for n in range(1, count + 1)]
     bodies = [pmus[0].units[0].data(pmus[0].dice) for _ in range(9973)]
     target = ["--url", ",".join(node.http for node in plant.nodes), "--token", cluster.token]
+    target += ["--spool", str(cluster.folder / f"spool-{count}")]
     leader = plant.leader()
     collector = subprocess.Popen([str(BINARY), "collect", *(pmu.url for pmu in pmus), *target])
     try:

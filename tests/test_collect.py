@@ -9,6 +9,7 @@ import signal
 import socket
 import struct
 import subprocess
+import tempfile
 import threading
 import time
 import types
@@ -29,9 +30,13 @@ FIELDS = ("VA_mag", "VA_ang", "I 1_mag", "I 1_ang", "freq", "rocof", "MW", "digi
 
 
 @contextlib.contextmanager
-def collecting(plant, db, *urls, exit_code=0, env=None):
+def collecting(plant, db, *urls, exit_code=0, env=None, cwd=None):
     target = ("--url", ",".join(node.http for node in plant.nodes), "--token", plant.nodes[0].token)
-    with subprocess.Popen([BINARY, "collect", *urls, "--db", db, *target], env=env) as process:
+    command = [BINARY, "collect", *urls, "--db", db, *target]
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        subprocess.Popen(command, env=env, cwd=cwd or folder) as process,
+    ):
         try:
             yield process
         finally:
@@ -334,6 +339,62 @@ def test_lines_that_have_grown_old_while_waiting_delay_no_live_ones(tmp_path):
         wait_until(lambda: len(plant.saved) == 1)
         has_room.set()
     assert len(plant.saved) == 2
+
+
+def test_frames_wait_on_disk_while_the_collector_restarts(tmp_path):
+    pmu, refused, is_up = Pmu([Unit(1)]), set(), threading.Event()
+
+    def status_for(body):
+        return 204 if is_up.is_set() else refused.update(body.splitlines()) or 503
+
+    with made_up_plant(status_for) as plant:
+        with collecting(plant, "", pmu.url, cwd=tmp_path, exit_code=-9) as collector:
+            assert pmu.started.wait(60)
+            pmu.send(b"".join(map(pmu.data, range(100))))
+            wait_until(lambda: len(refused) == 100, "every frame")
+            collector.kill()
+        is_up.set()
+        with collecting(plant, "", pmu.url, cwd=tmp_path):
+            wait_until(lambda: plant.saved == refused, "every frame")
+
+
+def free_udp_port():
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.bind(("127.0.0.1", 0))
+        return probe.getsockname()[1]
+
+
+def test_commands_may_go_by_tcp_and_data_by_udp_from_that_device_alone():
+    pmu, data = Pmu([Unit(1)]), ("127.0.0.1", free_udp_port())
+    with (
+        made_up_plant(lambda body: 204) as plant,
+        collecting(plant, "", f"{pmu.url}?data=127.0.0.1:{data[1]}"),
+        socket.socket(type=socket.SOCK_DGRAM) as own,
+        socket.socket(type=socket.SOCK_DGRAM) as stranger,
+    ):
+        stranger.bind(("127.0.0.2", 0))
+        assert pmu.started.wait(60)
+        for number in range(100):
+            (stranger if number % 2 else own).sendto(pmu.data(number), data)
+        wait_until(lambda: len(plant.saved) == 50, "every frame")
+    assert sorted(numbers_of(plant.saved)) == list(range(0, 100, 2))
+
+
+def test_two_collectors_hear_one_multicast_group():
+    pmu, group = Pmu([Unit(1)]), ("239.255.47.13", free_udp_port())
+    url = f"c37118+listen://{group[0]}:{group[1]}?interface=lo"
+    with (
+        made_up_plant(lambda body: 204) as first,
+        made_up_plant(lambda body: 204) as second,
+        collecting(first, "", url),
+        collecting(second, "", url),
+        socket.socket(type=socket.SOCK_DGRAM) as out,
+    ):
+        out.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_IF, socket.inet_aton("127.0.0.1"))
+        out.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_TTL, 0)
+        frames = pmu.configuration() + pmu.data(0)
+        wait_until(lambda: out.sendto(frames, group) and first.saved and second.saved)
+    assert first.saved == second.saved
 
 
 def test_a_wrong_address_is_refused(shared_cluster):

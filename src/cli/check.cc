@@ -1,6 +1,7 @@
 #include "site/check.h"
 
 #include "cli/command.h"
+#include "collect/service/collector_options.h"
 #include "gateway/node/settings.h"
 #include "gateway/reception/udp_listeners.h"
 #include "office/cluster/options.h"
@@ -33,9 +34,18 @@ std::vector<NodeKind> node_kinds() {
            }}};
 }
 
+Status check_collector(const Settings& settings) {
+  c37118::PmuRegister pmus;
+  WEIR_ASSIGN(const CollectorOptions options, read_collector_options(settings, pmus));
+  fmt::print("{} is a sound collector, with {} devices and {} listed points\n", options.name,
+             options.devices.size(), options.point_count);
+  return ok();
+}
+
 const Command kCheck("check", "Find the mistakes in a node's config", [](Arguments& arguments) {
   return [load = arguments.node_settings()]() -> Status {
     WEIR_ASSIGN(const Settings settings, load());
+    if (!settings.names("collect").empty()) return check_collector(settings);
     WEIR_ASSIGN(const std::string verdict, check_node(settings, node_kinds()));
     WEIR_TRY(gateway::check_udp_settings(settings));
     fmt::print("{}\n", verdict);

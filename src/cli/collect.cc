@@ -1,67 +1,77 @@
-#include <thread>
+#include <fmt/ranges.h>
 
+#include <set>
+
+#include "base/hash.h"
 #include "base/log.h"
 #include "cli/command.h"
 #include "collect/pmu_link.h"
+#include "collect/service/collector.h"
 #include "demo/stop_signal.h"
 #include "feed/any_node.h"
 
 namespace weir {
 namespace {
 
-constexpr Duration kSendEvery = 100ms;
-constexpr Duration kWarnEvery = 10s;
-constexpr Duration kLastEffort = 10s;
+struct Typed {
+  std::vector<std::string> pmus;
+  std::string db;
+  std::string spool;
+  std::string buffer;
+  Target target;
+};
 
-Status collect(const std::vector<PmuAddress>& addresses, LineQueue& queue,
-               c37118::PmuRegister& pmus) {
-  const Losses& losses = pmus.losses;
-  StopSignal stop;
-  log::start(log::Level::info, "collect", false);
-  std::vector<std::jthread> links;
-  links.reserve(addresses.size());
-  for (const PmuAddress& address : addresses)
-    links.emplace_back(collect_from, address, std::ref(queue), std::ref(pmus));
-  std::string logged;
-  for (Duration warn_at{}; !stop.wait(kSendEvery);) {
-    const Status sent = queue.send().status();
-    const std::string lost = losses.text();
-    if ((sent.ok() && lost == logged) || monotonic_now() < warn_at) continue;
-    warn_at = monotonic_now() + kWarnEvery;
-    if (!sent.ok()) log::warning("lines are waiting for the plant: {}", message_of(sent));
-    if (std::exchange(logged, lost) != lost) log::error("dropped so far: {}", lost);
+Result<CollectorOptions> options_from(const Typed& typed, c37118::PmuRegister& pmus) {
+  if (typed.target.url.empty()) return invalid("--url is required, or --config");
+  CollectorOptions options{.credentials = typed.target.credentials, .db = typed.db};
+  for (const std::string& url : typed.pmus) {
+    WEIR_ASSIGN(PmuAddress address, PmuAddress::parse(url));
+    options.devices.push_back(std::make_unique<PmuDevice>(url, std::move(address), pmus));
   }
-  for (std::jthread& link : links) link.request_stop();
-  links.clear();
-  const Duration give_up_at = monotonic_now() + kLastEffort;
-  for (Result<bool> sent; !(sent = queue.send()).value_or(false);) {
-    if (monotonic_now() > give_up_at) {
-      return at("the last lines were not saved",
-                sent.ok() ? unavailable("the plant takes them too slowly") : sent.status());
-    }
-    if (!sent.ok()) std::this_thread::sleep_for(kSendEvery);
-  }
-  return losses.text().empty() ? ok() : no_space("dropped: {}", losses.text());
+  WEIR_ASSIGN(options.urls, split_urls(typed.target.url));
+  WEIR_ASSIGN(const ByteSize size, parse_setting<ByteSize>(typed.buffer));
+  options.spool_bytes_max = size.bytes;
+  // Each command has its own, and finds it again when it is run anew.
+  const std::set<std::string> urls(options.urls.begin(), options.urls.end());
+  const std::string command = fmt::format("{} {} {}", urls, typed.pmus, typed.db);
+  options.spool_folder =
+      typed.spool.empty() ? fmt::format("weir-spool/{:016x}", checksum(command)) : typed.spool;
+  return options;
 }
 
 const Command kCollect(
-    "collect", "Read PMUs, and write their samples to a plant", [](Arguments& arguments) {
-      auto sources = arguments.required<std::vector<std::string>>(
-          "pmus", "Each as c37118://HOST:PORT/ID; for UDP, c37118+udp or c37118+listen");
-      auto db = arguments.option<std::string>("--db", "The database to write to");
-      auto buffer = arguments.option<std::string>(
-          "--buffer", "Memory for lines that the plant has yet to take", "1GiB");
-      auto target = arguments.target();
+    "collect", "Read PMUs, RTUs and meters, and write their samples to a plant",
+    [](Arguments& arguments) {
+      auto load = arguments.settings();
+      auto drafts = arguments.flag("--draft-sensors", "Only print a sensor catalog of its points");
+      auto sources = arguments.option<std::vector<std::string>>(
+          "pmus", "Without --config: each as c37118://HOST:PORT/ID, or with +udp or +listen");
+      auto db = arguments.option<std::string>("--db", "The database for those PMUs");
+      auto spool = arguments.option<std::string>(
+          "--spool", "The folder in which their lines wait; by default one in ./weir-spool");
+      auto buffer =
+          arguments.option<std::string>("--buffer", "How much text may wait there", "1GiB");
+      auto target = arguments.target(/*is_required=*/false);
       return [=]() -> Status {
-        std::vector<PmuAddress> addresses;
-        for (const std::string& source : *sources) {
-          WEIR_ASSIGN(addresses.emplace_back(), PmuAddress::parse(source));
+        WEIR_ASSIGN(const Settings settings, load());
+        if (settings.values().empty() == sources->empty()) {
+          return invalid("give either --config FILE or the addresses of PMUs");
         }
-        WEIR_ASSIGN(const std::vector<std::string> urls, split_urls(target->url));
-        WEIR_ASSIGN(const ByteSize size, parse_setting<ByteSize>(*buffer));
+        if (sources->empty() && !(db->empty() && spool->empty())) {
+          return invalid("with --config, set collect.db and collect.spool there");
+        }
         c37118::PmuRegister pmus;
-        LineQueue queue(urls, target->credentials, *db, size.bytes, pmus.losses);
-        return collect(addresses, queue, pmus);
+        WEIR_ASSIGN(const CollectorOptions options,
+                    sources->empty()
+                        ? read_collector_options(settings, pmus)
+                        : options_from({*sources, *db, *spool, *buffer, *target}, pmus));
+        if (*drafts) {
+          fmt::print("{}", options.catalog_draft);
+          return ok();
+        }
+        StopSignal stop;
+        log::start(log::Level::info, "collect", false);
+        return run_collector(options, pmus.losses, std::bind_front(&StopSignal::wait, &stop));
       };
     });
 

@@ -93,7 +93,7 @@ std::function<Result<Settings>()> Arguments::node_settings() {
   };
 }
 
-std::shared_ptr<Target> Arguments::target() {
+std::shared_ptr<Target> Arguments::target(bool is_required) {
   auto target = std::make_shared<Target>();
   app_.add_option("--url", target->url, "A node, such as https://HOST:8086")
       ->envname("WEIR_URL")
@@ -105,7 +105,7 @@ std::shared_ptr<Target> Arguments::target() {
       })
       ->transform(
           [](const std::string& url) { return url.substr(0, url.find_last_not_of('/') + 1); })
-      ->required();
+      ->required(is_required);
   app_.add_option("--token", target->credentials.token, "Your token")->envname("WEIR_TOKEN");
   app_.add_option("--ca", target->credentials.tls.authority, "The site's authority, in PEM")
       ->envname("WEIR_CA");

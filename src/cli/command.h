@@ -45,7 +45,7 @@ class Arguments {
   // named, and root becomes its owner.
   std::function<Result<Settings>()> node_settings();
   // --url, --token and --ca, or WEIR_URL, WEIR_TOKEN and WEIR_CA.
-  std::shared_ptr<Target> target();
+  std::shared_ptr<Target> target(bool is_required = true);
 
  private:
   CLI::App& app_;

@@ -1,1 +1,2 @@
-weir_module(collect weir_lines weir_net)
+pkg_check_modules(modbus REQUIRED IMPORTED_TARGET libmodbus)
+weir_module(collect weir_lines weir_node PkgConfig::modbus PkgConfig::zstd)

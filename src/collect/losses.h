@@ -13,7 +13,9 @@ enum class Loss : uint8_t {
   undecoded_frames,
   lines_of_taken_times,
   lines_of_namesakes,
-  unbuffered_lines,
+  unread_objects,
+  unspooled_lines,
+  damaged_stretches_of_spool,
   refused_lines,
 };
 
@@ -22,6 +24,7 @@ class Losses {
  public:
   void add(Loss kind, uint64_t count = 1) { counts_[static_cast<size_t>(kind)] += count; }
   uint64_t of(Loss kind) const { return counts_[static_cast<size_t>(kind)]; }
+  uint64_t total() const;
   // Empty if nothing is lost.
   std::string text() const;
 

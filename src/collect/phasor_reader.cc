@@ -15,6 +15,18 @@ constexpr Duration kForgottenAfter = 10min;
 void PhasorReader::take(std::string_view bytes, Duration now, std::string& lines,
                         const Sender& sender) {
   std::string_view rest = unread_ += bytes;
+  take_frames(rest, now, lines, sender);
+  unread_.erase(0, unread_.size() - rest.size());
+}
+
+void PhasorReader::take_datagram(std::string_view bytes, Duration now, std::string& lines,
+                                 const Sender& sender) {
+  take_frames(bytes, now, lines, sender);
+  pmus_.losses.add(Loss::damaged_bytes, bytes.size());
+}
+
+void PhasorReader::take_frames(std::string_view& rest, Duration now, std::string& lines,
+                               const Sender& sender) {
   uint64_t skipped_bytes = 0;
   while (std::optional<PhasorFrame> frame = cutter_.cut(rest, skipped_bytes)) {
     if (frame->type != FrameType::data && frame->type != heeded_) {
@@ -49,11 +61,10 @@ void PhasorReader::take(std::string_view bytes, Duration now, std::string& lines
     held_bytes_ += fullest.held_bytes();
   }
   pmus_.losses.add(Loss::damaged_bytes, skipped_bytes);
-  unread_.erase(0, unread_.size() - rest.size());
 }
 
 void PhasorReader::interrupt() {
-  drop_half_frame();
+  pmus_.losses.add(Loss::damaged_bytes, std::exchange(unread_, "").size());
   last_stream.reset();
   for (auto& [key, stream] : streams_) stream.frames.interrupt();
 }

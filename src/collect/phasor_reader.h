@@ -27,10 +27,9 @@ class PhasorReader {
 
   // A frame may be spread over several calls. `now` is on a steady clock.
   void take(std::string_view bytes, Duration now, std::string& lines, const Sender& sender = {});
-  // For the end of a datagram.
-  void drop_half_frame() {
-    pmus_.losses.add(Loss::damaged_bytes, std::exchange(unread_, "").size());
-  }
+  // Half a frame at its end is dropped.
+  void take_datagram(std::string_view bytes, Duration now, std::string& lines,
+                     const Sender& sender = {});
   // For the end of a connection.
   void interrupt();
 
@@ -63,6 +62,7 @@ class PhasorReader {
     uint16_t fragment_count = 0;
   };
 
+  void take_frames(std::string_view& rest, Duration now, std::string& lines, const Sender& sender);
   Stream* stream_of(const StreamKey& key, Duration now);
   std::optional<std::string> join_fragment(Stream& stream, std::string_view body);
   void take_configuration(const StreamKey& key, std::string_view body, Duration now,

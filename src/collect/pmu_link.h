@@ -1,10 +1,9 @@
 // The network side of `weir collect`: one PMU or concentrator, or one port that several send to.
 #pragma once
 
-#include <stop_token>
-
-#include "collect/line_queue.h"
+#include "collect/device.h"
 #include "collect/pmu_register.h"
+#include "net/address.h"
 
 namespace weir {
 
@@ -20,10 +19,23 @@ struct PmuAddress {
   uint16_t port = 0;
   uint16_t stream = 1;
   bool has_cfg_3 = false;
+  // Where its data comes by UDP, if only commands and configurations go by TCP.
+  std::optional<Address> data;
+  std::string interface;  // on which to join a multicast group; by the routes if empty
 };
 
-// Connects again after any failure, and logs what goes wrong.
-void collect_from(const std::stop_token& stop, const PmuAddress& address, LineQueue& queue,
-                  c37118::PmuRegister& pmus);
+class PmuDevice final : public Device {
+ public:
+  PmuDevice(std::string name, PmuAddress address, c37118::PmuRegister& pmus)
+      : Device(std::move(name)), address_(std::move(address)), pmus_(pmus) {}
+
+  void run(const std::stop_token& stop, const Outlet& outlet) override;
+
+ private:
+  class Session;
+
+  const PmuAddress address_;
+  c37118::PmuRegister& pmus_;
+};
 
 }  // namespace weir

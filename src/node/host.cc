@@ -2,7 +2,6 @@
 
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
-#include <sodium.h>
 
 #include <thread>
 
@@ -15,6 +14,7 @@
 #include "node/alarm_watch.h"
 #include "node/disk_probe.h"
 #include "node/process.h"
+#include "node/sole_token.h"
 #include "node/token_use.h"
 #include "node/tokens.h"
 
@@ -58,13 +58,6 @@ HttpResponse send_access_log(AccessLog& log, const HttpRequest& request) {
 // Longer than it takes to vote out a peer that has just died.
 constexpr Duration kStopWithin = 12s;
 
-Authenticator cluster_members_only(const std::string& secret) {
-  return [expected = sha256(secret)](const std::string& token) -> std::optional<Principal> {
-    if (sodium_memcmp(sha256(token).data(), expected.data(), expected.size()) != 0) return {};
-    return Principal{"peer", Role::admin};
-  };
-}
-
 AlarmWatch::Webhook webhook_at(const std::string& url) {
   if (url.empty()) return {};
   return [url](const std::string& notice) {
@@ -94,7 +87,7 @@ struct Host::State {
   AccessLog access_log{posix_file_system(), config.data_folder + "/access-log", config.name,
                        settings.get(kAccessLogSize).bytes};
   HttpServer http{std::bind_front(&State::authenticate, this), held_bytes_max};
-  HttpServer peer_http{cluster_members_only(config.cluster_secret)};
+  HttpServer peer_http{sole_token(config.cluster_secret, "peer")};
   TcpTransport transport{config.name, runtime, peer_http, peer_credentials};
   AlarmWatch alarms{runtime, posix_file_system(), config.data_folder + "/alarms", config.name,
                     webhook_at(config.webhook_url)};

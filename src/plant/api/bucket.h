@@ -5,6 +5,8 @@
 #include <string>
 #include <string_view>
 
+#include "net/http.h"
+
 namespace weir {
 
 inline std::string db_of_bucket(std::string_view bucket) {
@@ -13,6 +15,13 @@ inline std::string db_of_bucket(std::string_view bucket) {
       return std::string(bucket.substr(0, bucket.size() - default_policy.size()));
   }
   return std::string(bucket);
+}
+
+// Of a write in either version's form.
+inline std::string database_of(const HttpRequest& request) {
+  return db_of_bucket(request.query.contains("bucket")
+                          ? request.parameter("bucket")
+                          : request.parameter("db") + "/" + request.parameter("rp"));
 }
 
 }  // namespace weir

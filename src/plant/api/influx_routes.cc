@@ -32,13 +32,6 @@ HttpResponse as_influx(HttpResponse response) {
   return response;
 }
 
-// In InfluxDB, a retention policy keeps series apart, and "DB/POLICY" is its name as a bucket.
-std::string database_of(const HttpRequest& request) {
-  return db_of_bucket(request.query.contains("bucket")
-                          ? request.parameter("bucket")
-                          : request.parameter("db") + "/" + request.parameter("rp"));
-}
-
 // Telegraf's `influxdb` output throws away a batch that gets 413. Its newer one halves it.
 bool drops_large_batches(const HttpRequest& request) {
   return request.path == "/write" && request.header("user-agent").starts_with("Telegraf/");

@@ -1,133 +1,24 @@
 #include "query/sensors/sensor_csv.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
-#include <csv.h>
-#include <fmt/ranges.h>
-#include <iconv.h>
 
 #include <algorithm>
 #include <map>
 
 #include "base/series_pattern.h"
+#include "base/sheet.h"
 
 namespace weir {
 namespace {
 
-constexpr size_t kCellBytesMax = 4096;
+using namespace sheet;
+
 constexpr size_t kRulesMax = 1'000'000;
-constexpr size_t kHeadBytesMax = 64 << 10;  // the heading is looked for in these
-// Any other heading may be a misspelt `source`, without which a rule would be for all.
-constexpr auto kNoteColumns =
-    std::to_array<std::string_view>({"note", "notes", "remark", "remarks", "comment", "comments"});
 constexpr size_t kPatternColumn = 1;
-// A spreadsheet would run a text that begins with one of these, unless an apostrophe comes first.
-constexpr std::string_view kFormulaStarts = "=+-@'";
-
-Result<std::string> as_utf8(std::string_view bytes, const std::string& encoding) {
-  iconv_t converter = iconv_open("UTF-8", encoding.c_str());
-  if (reinterpret_cast<intptr_t>(converter) == -1) {
-    return invalid("the encoding '{}' is not known; `iconv -l` lists those that are", encoding);
-  }
-  const absl::Cleanup close = [&] { iconv_close(converter); };
-  std::string text(3 * bytes.size(), '\0');
-  char* in = const_cast<char*>(bytes.data());
-  char* out = text.data();
-  size_t in_left = bytes.size();
-  size_t out_left = text.size();
-  const bool failed = iconv(converter, &in, &in_left, &out, &out_left) == SIZE_MAX;
-  text.resize(text.size() - out_left);
-  if (failed || text.find('\0') != text.npos) {
-    return invalid(
-        "line {} is not {}. Save the file as CSV in UTF-8, or name its encoding, as in --encoding "
-        "windows-1252 or --encoding UTF-16",
-        std::ranges::count(text.substr(0, text.find('\0')), '\n') + 1, encoding);
-  }
-  // A space that does not break is meant as a plain one, unless a pattern has it in brackets.
-  return absl::StrReplaceAll(
-      text,
-      {{"\ufeff", ""}, {"[\u00a0]", "[\u00a0]"}, {"\u00a0", " "}, {"\r\n", "\n"}, {"\r", "\n"}});
-}
-
-struct Row {
-  size_t line = 1;
-  std::vector<std::string> cells;  // up to the last that is not empty
-};
-
-std::string plain_cell(std::string text) {
-  absl::StripAsciiWhitespace(&text);
-  if (text.size() > 1 && text[0] == '\'' && kFormulaStarts.find(text[1]) != text.npos) {
-    text.erase(0, 1);
-  }
-  return text;
-}
-
-// Passes over blank rows, and stops at the first error of `visit`.
-Status for_each_row(std::string_view text, char delimiter,
-                    const std::function<Status(const Row&)>& visit) {
-  struct Reading {
-    const std::function<Status(const Row&)>& visit;
-    Row row;
-    size_t lines_in_cells = 0;
-    bool has_ended_a_row = false;
-    Status outcome;
-  } reading{visit};
-  const auto on_cell = [](void* bytes, size_t size, void* state) {
-    Reading& at = *static_cast<Reading*>(state);
-    const std::string_view cell(static_cast<const char*>(bytes), size);
-    at.lines_in_cells += std::ranges::count(cell, '\n');
-    if (at.row.cells.size() <= kCellBytesMax) at.row.cells.push_back(plain_cell(std::string(cell)));
-  };
-  const auto on_row = [](int /*terminator*/, void* state) {
-    Reading& at = *static_cast<Reading*>(state);
-    while (!at.row.cells.empty() && at.row.cells.back().empty()) at.row.cells.pop_back();
-    if (!at.row.cells.empty() && at.outcome.ok()) at.outcome = at.visit(at.row);
-    at.row = {at.row.line + 1 + std::exchange(at.lines_in_cells, 0)};
-    at.has_ended_a_row = true;
-  };
-  csv_parser parser{};
-  WEIR_CHECK(csv_init(&parser, CSV_REPALL_NL) == 0);
-  const absl::Cleanup free = [&] { csv_free(&parser); };
-  csv_set_delim(&parser, delimiter);
-  csv_set_blk_size(&parser, 1 << 20);
-  csv_parse(&parser, text.data(), text.size(), on_cell, on_row, &reading);
-  // A newline ends any row, unless a quote is open.
-  reading.has_ended_a_row = false;
-  csv_parse(&parser, "\n", 1, on_cell, on_row, &reading);
-  WEIR_TRY(reading.outcome);
-  if (reading.has_ended_a_row) return ok();
-  return invalid("line {} opens a quote that is never closed", reading.row.line);
-}
 
 // kSensorColumns.size() for the notes, and more for any other.
 size_t column_named(const std::string& heading) {
-  const std::string name = absl::StrReplaceAll(absl::AsciiStrToLower(heading), {{" ", "_"}});
-  if (std::ranges::count(kNoteColumns, name) > 0) return kSensorColumns.size();
-  const auto found = std::ranges::find(kSensorColumns, name);
-  return found == kSensorColumns.end() ? SIZE_MAX : found - kSensorColumns.begin();
-}
-
-struct Heading {
-  char delimiter = ',';
-  Row row;
-  size_t known = 0;
-};
-
-// The first row that names a column, cut by the delimiter that makes it name the most. Rows above
-// it are a title.
-Result<Heading> find_heading(std::string_view text) {
-  Heading best;
-  for (const char delimiter : {',', ';', '\t', '|'}) {
-    for_each_row(text.substr(0, kHeadBytesMax), delimiter, [&](const Row& row) {
-      const size_t known = std::ranges::count_if(
-          row.cells, [](const std::string& cell) { return column_named(cell) != SIZE_MAX; });
-      if (known > best.known) best = {delimiter, row, known};
-      return known > 1 ? absl::CancelledError() : ok();
-    }).IgnoreError();
-  }
-  if (best.known > 0) return best;
-  return invalid("no line names the columns, which may be {}", fmt::join(kSensorColumns, ", "));
+  return sheet::column_named(heading, kSensorColumns);
 }
 
 // Such as #N/A or #REF!, in any language.
@@ -164,19 +55,7 @@ class RuleReader {
 
  private:
   Status read_heading(const Row& row) {
-    for (const std::string& name : row.cells) {
-      const size_t column = column_named(name);
-      if (column == SIZE_MAX && !name.empty()) {
-        return invalid(
-            "there is no column '{:.60}'. A catalog has {}. Call any other {} to have it passed "
-            "over",
-            name, fmt::join(kSensorColumns, ", "), kNoteColumns[0]);
-      }
-      if (column < kSensorColumns.size() && std::ranges::count(columns_, column) > 0) {
-        return invalid("the column {} comes twice", name);
-      }
-      columns_.push_back(column);
-    }
+    WEIR_ASSIGN(columns_, columns_of(row, kSensorColumns, "A catalog"));
     return ok();
   }
 
@@ -249,26 +128,12 @@ class RuleReader {
   std::map<Former, std::pair<Named, size_t>> aliases_;  // with the line
 };
 
-void append_row(const std::vector<std::string>& cells, std::string& out) {
-  for (const std::string& cell : cells) {
-    const bool is_formula = !cell.empty() && kFormulaStarts.find(cell[0]) != cell.npos;
-    if (is_formula || cell.find_first_of("\",;|\t\n") != cell.npos) {
-      out += fmt::format("\"{}{}\"", is_formula ? "'" : "",
-                         absl::StrReplaceAll(cell, {{"\"", "\"\""}}));
-    } else {
-      out += cell;
-    }
-    out += ',';
-  }
-  out.back() = '\n';
-}
-
 }  // namespace
 
 Result<std::vector<SensorRule>> read_sensor_csv(std::string_view bytes,
                                                 const std::string& encoding) {
   WEIR_ASSIGN(const std::string text, as_utf8(bytes, encoding));
-  WEIR_ASSIGN(const Heading heading, find_heading(text));
+  WEIR_ASSIGN(const Heading heading, find_heading(text, kSensorColumns));
   RuleReader reader(heading);
   WEIR_TRY(for_each_row(text, heading.delimiter, [&](const Row& row) {
     const Status taken = reader.take(row);
