@@ -87,6 +87,31 @@ def test_fillers_and_bad_samples_are_blank_in_the_record(show, page, tmp_path):
     assert exported(page, tmp_path)[1] == [["1"], [""], [""], ["4"]]
 
 
+@pytest.mark.parametrize("mark", ["valid={}", 'Quality="{}"'])
+def test_so_are_those_that_their_own_key_marks_as_bad(show, page, tmp_path, mark):
+    good, bad = ("true", "false") if "valid" in mark else ("Good", "Bad")
+    lines = each_second("a v", [230, 0, 231]) + each_second("a shut", ["true", "false", "true"])
+    for at, word in enumerate((good, bad, good)):
+        lines.append(f"a {mark.format(word)} {MAY_1_NS + at * 10**9}")
+    show(lines, "", ["a v", "a shut"])
+    assert exported(page, tmp_path) == ("2,2A,0D", [["1", "230"], ["", ""], ["1", "231"]])
+
+
+def test_every_held_value_is_exported_and_a_sensor_without_one_is_named(show, page, tmp_path):
+    hour_ago = MAY_1_NS - 3600 * 10**9
+    lines = [f"held tap=7i {hour_ago}", f"old shut=true {hour_ago}", f"dead v=1 {hour_ago}"]
+    lines += [f"held shut=false {MAY_1_NS + 10**9}", *each_second("b v", [1.5, 2.5])]
+    catalog = "pattern,hold,alias\nheld *,forever,\nheld shut,,old shut\n"
+    show(lines, catalog, ["held tap", "held shut", "dead v", "b v"])
+    assert exported(page, tmp_path) == ("3,2A,1D", [["1.5", "7", "1"], ["2.5", "", "0"]])
+    assert "dead v has no value in this period" in page.text("#trend-notices")
+
+
+def test_a_state_whose_first_sample_has_nanoseconds_is_a_status_channel(show, page, tmp_path):
+    show([f"a shut=true {MAY_1_NS + 500}", f"a shut=false {MAY_1_NS + 10**9}"], "", ["a shut"])
+    assert exported(page, tmp_path) == ("1,0A,1D", [["1"], ["0"]])
+
+
 def test_a_held_state_reaches_the_end_of_a_shared_chart(show, page):
     lines = each_second("a shut", ["false", "true"]) + each_second("b v", [1.5, 2.5])
     show(lines, "pattern,hold\na *,forever\n", ["a shut", "b v"])
@@ -108,23 +133,30 @@ def test_bad_samples_are_a_hole(show, page):
     assert page.text("#trend-note").startswith("71 samples")
 
 
-def test_samples_under_a_former_name_are_drawn(show, page):
+def test_samples_under_a_former_name_are_drawn_and_saved(show, page, tmp_path):
     lines = each_second("old v", [10.5] * 20 + [90.5] * 40) + each_second("a v", [50] * 101)[60:]
     show(lines, "pattern,hold,alias\na v,3s,old v\n", ["a v"])
     assert page.driver.execute_script(INKED_TENTHS) == [True] * 10
     page.point_at(PLOT, 0.4).perform()
     page.wait_for("#trend-chart .u-legend", "90.5")
-    page.find("#trend-comtrade").click()
-    page.wait_for("#trend-note", "under a former name")
+    values = [["10.5"]] * 20 + [["90.5"]] * 40 + [["50"]] * 41
+    assert exported(page, tmp_path) == ("1,1A,0D", values)
+    page.find("#trend-sql").click()
+    page.wait_for("#sql-note", "101 rows")
+    Select(page.find("#period")).select_by_visible_text("All time")
+    page.wait_for("#trend-note", "101 samples from 2024-05-01 00:00:00 UTC to 2024-05-01 00:01:40")
 
 
-def test_each_value_that_is_pointed_at_has_its_own_time(show, page):
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_each_value_that_is_pointed_at_has_its_own_time(show, page, is_renamed):
     values = {"a v": lambda at: at * 7 % 1009, "b v": lambda at: at * 389 % 1013}
     lines = [
         line for name, of in values.items() for line in each_second(name, map(of, range(6000)))
     ]
-    show(lines, "", list(values), seconds=6000)
-    for share in range(1, 10):
+    if is_renamed:
+        lines[6000:-1] = (line.replace("b v", "old v") for line in lines[6000:-1])
+    show(lines, "pattern,alias\nb v,old v\n" * is_renamed, list(values), seconds=6000)
+    for share in range(1, 10) if not is_renamed else (step / 4 for step in range(2, 39)):
         page.point_at(PLOT, share / 10).perform()
         time, *cells = (
             cell.text for cell in page.driver.find_elements("css selector", "#trend-chart .u-value")
@@ -163,6 +195,23 @@ def test_a_time_that_comes_twice_keeps_its_offset_in_its_box(show, page):
     page.find("#show-times").click()
     page.wait_for("#trend-note", "02:45")
     assert "02:45:00 +02:00" in page.text("#trend-note")
+
+
+@pytest.mark.parametrize(
+    "typed,shown",
+    [
+        ("2024-10-27 02:30:00 +02:00", "to 2024-10-27 02:30:00 +02:00"),
+        ("2024-10-27T00:30Z", "to 2024-10-27 02:30:00 +02:00"),
+        ("2024-10-27 2:30", "to 2024-10-27 02:30:00 +01:00"),
+        ("2025-03-30 02:30", "skip 2025-03-30 02:30"),
+        ("2025-02-30", "is not a time"),
+    ],
+)
+def test_a_typed_time_is_read_by_the_rules_that_print_it(show, page, typed, shown):
+    show(each_second("a v", [1]), "", ["a v"], zone="Europe/Stockholm")
+    page.type("#to", typed)
+    page.find("#show-times").click()
+    page.wait_for("#trend-note", shown)
 
 
 def test_a_formula_after_a_control_character_stays_a_text(page, tmp_path):

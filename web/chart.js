@@ -3,6 +3,7 @@
 import { clockIn } from "./format.js";
 
 const AXIS_MARGIN_PX = 24;
+const AXIS_ROOM_PX = 160;
 const DIGIT_PX = 7;
 const DAY_S = 86400;
 /** After the page's own accent. They stay apart with the common kinds of colour blindness. */
@@ -114,6 +115,7 @@ export function timeChart(parent, { height, lines, trend }) {
   const colour = (/** @type {string} */ name) => () => style.getPropertyValue(name);
   const line = { stroke: colour("--line"), width: 1 };
   const axis = { stroke: colour("--dim"), grid: line, ticks: line };
+  const strokeOf = (/** @type {number} */ index) => LINE_COLOURS[index - 1] ?? colour("--accent");
   /** @type {(title: string|undefined, index: number) => uPlot.Axis} */
   const uprightAxis = (title, index) => {
     const own = lines.filter((one) => one.axis === title);
@@ -121,6 +123,9 @@ export function timeChart(parent, { height, lines, trend }) {
     return {
       ...axis,
       ...(index > 0 && { grid: { show: false } }),
+      ...(own.length === 1 && lines.length > 1 && { stroke: strokeOf(lines.indexOf(own[0])) }),
+      // On a phone, further axes would leave no room for the lines.
+      show: index < 2 || parent.clientWidth > AXIS_ROOM_PX * titles.length,
       scale: scaleOf(title),
       label: title,
       side: index % 2 ? 1 : 3,
@@ -133,7 +138,7 @@ export function timeChart(parent, { height, lines, trend }) {
   };
   /** @type {(line: Line, index: number) => uPlot.Series} */
   const seriesOf = ({ label, axis: title, isWhole, textAt }, index) => {
-    const stroke = LINE_COLOURS[index - 1] ?? colour("--accent");
+    const stroke = strokeOf(index);
     return {
       label: label ?? "Value",
       scale: scaleOf(title),

@@ -1,49 +1,49 @@
-// Saves the samples in the charts as a COMTRADE record.
+// Saves the samples in the charts as a COMTRADE record. The office says which samples count, and
+// how long a value lasts.
 
 import { present } from "./answers.js";
-import { literal, sql, startSql } from "./api.js";
+import { sql, startSql } from "./api.js";
 import { save } from "./dom.js";
-import { fillersOf, instant, whereClause } from "./trace.js";
-
-const IS_KNOWN = "coverage = 1 AND mean IS NOT NULL";
+import { instant, whereClause } from "./trace.js";
 
 /**
- * Fillers and bad samples have no value. A breaker's state from before the period is its first
- * sample. It is a status channel only if its state is known throughout, since that has no blanks.
+ * A breaker's state from before the period is its first sample, and so is any value with a declared
+ * hold. It is a status channel only if its state is known throughout, since that has no blanks.
  * @param {string[]} sensor
  * @param {import('./trace.js').Period} period
  * @param {AbortSignal} signal
+ * @returns {Promise<string|undefined>} none if the sensor has no value in the period
  */
-async function statementFor(sensor, period, signal) {
+async function statementFor(sensor, { from_us, to_us }, signal) {
   const where = whereClause(sensor);
-  const { rows } = await sql(`SELECT hold::VARCHAR, quality, good FROM sensors ${where}`, signal);
-  const [hold, quality, good] = /** @type {string[]} */ (rows[0] ?? []);
-  const start = instant(period.from_us);
-  /** @param {number} to_us */
-  const trend = (to_us) =>
-    `trend(${start}, ${instant(to_us + 1)}, '${to_us + 1 - period.from_us} microseconds'
-           ${hold ? "" : ", hold := 'forever'"}) ${where}`;
-  const stored = `samples ${whereClause(sensor, period)}`;
-  const counts = await sql(
-    `SELECT samples > (SELECT count(*) FROM ${stored}), ${IS_KNOWN} FROM ${trend(period.to_us)}`,
+  const { rows } = await sql(
+    `SELECT (SELECT hold FROM sensors ${where}), coalesce(
+              (SELECT type FROM values_at(${instant(from_us)}) ${where}),
+              (SELECT type FROM latest ${where}))`,
     signal,
   );
-  const [hasOthers, isKnown] = counts.rows[0] ?? [];
-  if (hasOthers) {
-    throw new Error(
-      `${sensor[2]} ${sensor[3]} has samples under a former name in this period. Save them under that name.`,
-    );
-  }
-  const isGood = quality
-    ? `time_ns IN (SELECT time_ns FROM read_samples(quality := ${literal(quality)},
-                   good := ${literal(good)}) ${whereClause(sensor, period)})`
-    : "true";
-  const names = `source, db, key, field, (SELECT unit FROM series ${where}) AS unit,
-                 ${isKnown ? "type" : "nullif(type, 'boolean') AS type"}`;
-  return `SELECT ${names}, time,
-            if(${isGood} AND value NOT IN (${fillersOf(sensor)}), value, NULL) AS value FROM ${stored}
-          UNION ALL SELECT ${names}, ${start}, value FROM values_at(${start}) ${where}
-            AND type = 'boolean' AND (SELECT ${IS_KNOWN} FROM ${trend(period.from_us)})`;
+  const [hold, type] = rows[0];
+  /** @type {(begin_us: number, end_us: number) => string} */
+  const covered = (begin_us, end_us) =>
+    `trend(${instant(begin_us)}, ${instant(end_us)}, '${end_us - begin_us} microseconds'
+           ${hold ? "" : ", hold := 'forever'"}) ${where} AND coverage = 1 AND mean IS NOT NULL`;
+  const readings = `readings ${whereClause(sensor, { from_us, to_us })}`;
+  const carried = `${covered(from_us, from_us + 1)} AND samples = 0
+                   AND ${Boolean(hold) || type === "boolean"}`;
+  // The record has whole microseconds, so a sample may come late in the first.
+  const facts = await sql(
+    `SELECT EXISTS (FROM ${readings}) OR EXISTS (FROM ${carried}),
+            EXISTS (FROM ${covered(from_us + 1, Math.max(to_us, from_us + 1) + 1)})`,
+    signal,
+  );
+  const [hasValue, isKnown] = facts.rows[0];
+  if (!hasValue) return undefined;
+  const names = `source, db, key, field, (SELECT unit FROM series ${where}) AS unit`;
+  const isState = isKnown && type === "boolean";
+  return `SELECT ${names}, ${isKnown ? "type" : "nullif(type, 'boolean') AS type"}, time, value
+          FROM ${readings}
+          UNION ALL SELECT ${names}, if(${isState} AND mean IN (0, 1), 'boolean', NULL), time, mean
+          FROM ${carried}`;
 }
 
 /**
@@ -54,7 +54,7 @@ async function statementFor(sensor, period, signal) {
 export function saveComtrade(sensors, period, signal) {
   return present("trend", signal, async () => {
     const ends = sensors.map(
-      (sensor) => `(SELECT max(time) FROM samples ${whereClause(sensor, period)})`,
+      (sensor) => `(SELECT max(time) FROM readings ${whereClause(sensor, period)})`,
     );
     const { rows } = await sql(
       `SELECT epoch_us(greatest(${instant(period.from_us)}, ${ends}))`,
@@ -64,11 +64,16 @@ export function saveComtrade(sensors, period, signal) {
     const statements = await Promise.all(
       sensors.map((sensor) => statementFor(sensor, recorded, signal)),
     );
-    const answer = await startSql(statements.join(" UNION ALL "), signal, { format: "comtrade" });
+    const statement = statements.filter(Boolean).join(" UNION ALL ");
+    if (!statement) throw new Error("These sensors have no value in this period.");
+    const answer = await startSql(statement, signal, { format: "comtrade" });
     save(await answer.blob(), "weir.cff");
+    const leftOut = sensors
+      .filter((_, index) => !statements[index])
+      .map(([, , key, field]) => `${key} ${field} has no value in this period, and is left out.`);
     return {
       note: "Saved as weir.cff.",
-      notices: JSON.parse(answer.headers.get("Weir-Notices") ?? "[]"),
+      notices: [...leftOut, ...JSON.parse(answer.headers.get("Weir-Notices") ?? "[]")],
     };
   });
 }

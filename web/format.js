@@ -43,6 +43,38 @@ export function clockIn(seconds, zone) {
   return shifted.toISOString().replace("Z", offset);
 }
 
+const TYPED_TIME =
+  /^(\d{4}-\d\d-\d\d)(?:[ T]+(\d\d?):(\d\d)(?::(\d\d)(?:[.,](\d{1,6}))?)?)? *(Z|UTC|[+-]\d\d(?::?\d\d)?)?$/i;
+const DAY_S = 86400;
+
+/**
+ * The reverse of `clockIn`, by the same rules for zones. A time that comes twice is the second.
+ * @param {string} text
+ * @param {string} zone counts unless the text has an offset
+ * @returns {number} microseconds since 1970
+ */
+export function readClock(text, zone) {
+  const [, date, hour = "0", minute = "00", second = "00", fraction = "", offset] =
+    TYPED_TIME.exec(text.trim()) ?? [];
+  const clock = `${date}T${hour.padStart(2, "0")}:${minute}:${second}`;
+  const asUtc_s = Date.parse(`${clock}Z`) / 1000;
+  if (Number.isNaN(asUtc_s) || !clockIn(asUtc_s, "UTC").startsWith(clock)) {
+    throw new Error(
+      `"${text}" is not a time such as 2024-05-01 14:30:00, or 14:30 +02:00 after a date.`,
+    );
+  }
+  const micros = Number(fraction.padEnd(6, "0"));
+  /** @param {string} shift such as +02, +0200 or +02:00 */
+  const at = (shift) =>
+    Date.parse(`${clock}${shift.slice(0, 3)}:${shift.slice(3).slice(-2) || "00"}`) / 1000;
+  if (offset || zone === "UTC") return (/^[+-]/.test(offset) ? at(offset) : asUtc_s) * 1e6 + micros;
+  const found = [DAY_S, -DAY_S]
+    .map((near_s) => at(clockIn(asUtc_s + near_s, zone).slice(23)))
+    .find((seconds) => clockIn(seconds, zone).startsWith(clock));
+  if (found === undefined) throw new Error(`The clocks of ${zone} skip ${text}.`);
+  return found * 1e6 + micros;
+}
+
 /** @param {number} number */
 export function count(number) {
   return number.toLocaleString("en");

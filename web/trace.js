@@ -15,8 +15,14 @@ const HEIGHT_MAX = 1e30;
  * @property {number} seconds
  * @property {string|null} text a value with all its digits, or a hole
  * @property {number} [thinned_until] up to then, the line may leave out samples that follow it
+ * @property {number} [sampled_at] if it only carries an earlier sample's value on
  */
-/** @typedef {{index: number, count: number, points: Point[]}} Bucket */
+/**
+ * @typedef {object} Bucket
+ * @property {number} count
+ * @property {Point[]} points
+ * @property {boolean} [lacks_ends] its first and last sample may not be among the points
+ */
 
 /**
  * @typedef {object} Summary what `trend` says of a bucket
@@ -52,42 +58,31 @@ function cornersOf(column) {
                      arg_max(${column}, time_ns)]::VARCHAR[]}`;
 }
 
-/**
- * A statement for the values that are declared to be no readings, also as 32-bit floats.
- * @param {string[]} sensor
- */
-export function fillersOf(sensor) {
-  return `SELECT unnest([filler, coalesce(TRY_CAST(filler AS FLOAT)::DOUBLE, filler)])
-          FROM (SELECT unnest(string_split(fillers, '; '))::DOUBLE AS filler
-                FROM sensors ${whereClause(sensor)})`;
-}
-
 /** @param {Period} period */
 function stepOf(period) {
   return Math.ceil((period.to_us - period.from_us + 1) / BUCKETS);
 }
 
 /**
+ * @param {"samples"|"readings"} table
  * @param {string[]} sensor
  * @param {Period} period
  * @param {AbortSignal} signal
  */
-async function fetchBuckets(sensor, period, signal) {
+async function fetchBuckets(table, sensor, period, signal) {
   const { rows, notices } = await sql(
     `SELECT (epoch_us(time) - ${period.from_us}) // ${stepOf(period)}, count(*),
             if(bool_and(type <> 'float'), ${cornersOf("int_value")}, ${cornersOf("value")})
-     FROM samples ${whereClause(sensor, period)} AND isfinite(value)
-       AND value NOT IN (${fillersOf(sensor)}) GROUP BY 1`,
+     FROM ${table} ${whereClause(sensor, period)} AND isfinite(value) GROUP BY 1`,
     signal,
   );
   const typed = /** @type {[number, number, {seconds: number[], texts: string[]}][]} */ (rows);
-  const buckets = typed.map(([index, count, { seconds, texts }]) => ({
-    index,
-    count,
-    points: texts
-      .map((text, corner) => ({ seconds: seconds[corner], text }))
-      .sort((a, b) => a.seconds - b.seconds),
-  }));
+  /** @type {Map<number, Bucket>} */
+  const buckets = new Map();
+  for (const [index, count, { seconds, texts }] of typed) {
+    const points = texts.map((text, corner) => ({ seconds: seconds[corner], text }));
+    buckets.set(index, { count, points: points.sort((a, b) => a.seconds - b.seconds) });
+  }
   return { buckets, notices: notices ?? [] };
 }
 
@@ -118,11 +113,11 @@ async function fetchSummaries(sensor, period, signal) {
 
 /**
  * The samples as they are stored have more points and all digits, so they stay where `trend` agrees.
- * @param {Bucket[]} stored
+ * @param {Map<number, Bucket>} stored
  * @param {Summary[]} summaries
  */
 function agreedBuckets(stored, summaries) {
-  const buckets = new Map(stored.map((bucket) => [bucket.index, bucket]));
+  const buckets = new Map(stored);
   /** @param {Point[]} points */
   const rangeOf = (points) => {
     const values = points.map(({ text }) => Number(text));
@@ -132,7 +127,7 @@ function agreedBuckets(stored, summaries) {
     const own = buckets.get(index);
     if (own?.count === count && rangeOf(own.points) === rangeOf(extremes)) continue;
     const points = extremes.sort((a, b) => a.seconds - b.seconds);
-    buckets.set(index, { index, count: points.length > 0 ? count : 0, points });
+    buckets.set(index, { count: points.length > 0 ? count : 0, points, lacks_ends: true });
   }
   return buckets;
 }
@@ -147,34 +142,49 @@ function lineOf(buckets, { summaries, first }, period) {
   /** @type {Point[]} */
   const line = [];
   /** @param {Point} point */
-  const add = ({ seconds, text }) => {
+  const add = (point) => {
     const last = line.at(-1);
-    if (!last || seconds > last.seconds) line.push({ seconds, text });
+    if (!last || point.seconds > last.seconds) line.push({ ...point });
     // Of two points with one time, a chart of several lines would keep only one.
-    else if (text !== last.text) line.push({ seconds: last.seconds + 1e-6, text });
+    else if (point.text !== last.text) line.push({ ...point, seconds: last.seconds + 1e-6 });
   };
   if (summaries[0]?.mean) add({ seconds: period.from_us / 1e6, text: first });
   for (let index = 0; index <= BUCKETS; index++) {
     const seconds = Math.min(period.from_us + index * stepOf(period), period.to_us) / 1e6;
-    const points = buckets.get(index)?.points ?? [];
+    const { count = 0, points = [], lacks_ends = false } = buckets.get(index) ?? {};
     const mean = summaries[index]?.mean;
-    const held = line.at(-1)?.text;
-    if (held && !mean) {
-      if (summaries[index - 1]?.mean) add({ seconds, text: held });
+    const held = line.at(-1);
+    if (held?.text && !mean) {
+      const sampled_at = held.sampled_at ?? held.seconds;
+      if (summaries[index - 1]?.mean) add({ ...held, seconds, sampled_at });
       add({ seconds, text: null });
     }
     const isHeld =
-      Math.abs(Number(mean) - Number(held ?? Number.NaN)) <= Math.abs(Number(mean)) * 1e-15;
+      Math.abs(Number(mean) - Number(held?.text ?? Number.NaN)) <= Math.abs(Number(mean)) * 1e-15;
     if (mean && points.length === 0 && !isHeld) add({ seconds, text: mean });
-    const isThinned =
-      (buckets.get(index)?.count ?? 0) > new Set(points.map((point) => point.seconds)).size;
+    const isThinned = count > new Set(points.map((point) => point.seconds)).size;
+    // Samples may then be missing before its first point, and after its last.
+    const until = lacks_ends ? Number.POSITIVE_INFINITY : seconds + stepOf(period) / 1e6;
+    const from = line.length - (lacks_ends ? 1 : 0);
     for (const point of points) add(point);
-    if (isThinned) {
-      for (const point of line.slice(-points.length))
-        point.thinned_until = seconds + stepOf(period) / 1e6;
+    if (!isThinned) continue;
+    for (const point of line.slice(Math.max(Math.min(from, line.length - points.length), 0))) {
+      point.thinned_until = Math.max(until, point.thinned_until ?? until);
     }
   }
   return line;
+}
+
+/**
+ * The value in force at that time, or else the last one that the line has, with its own time.
+ * @param {Point} point the line's last up to then
+ * @param {number} seconds
+ * @param {(seconds: number) => string} clock
+ */
+export function readOff({ text, thinned_until, ...point }, seconds, clock) {
+  const sampled_at = point.sampled_at ?? point.seconds;
+  const mayBeOutdated = thinned_until && sampled_at < seconds && seconds < thinned_until;
+  return text !== null && mayBeOutdated ? `${text} at ${clock(sampled_at)}` : text;
 }
 
 /**
@@ -208,9 +218,8 @@ function heightsOf(points) {
  * @param {AbortSignal} signal
  */
 export async function fetchTrace(sensor, period, signal) {
-  const [{ buckets, notices }, trend, described] = await Promise.all([
-    fetchBuckets(sensor, period, signal),
-    // The samples are still worth showing while a ruling keeps `trend` from answering.
+  const [stored, trend, described] = await Promise.all([
+    fetchBuckets("samples", sensor, period, signal),
     fetchSummaries(sensor, period, signal).catch((/** @type {Error} */ error) => ({
       summaries: [],
       reason: error.message,
@@ -218,6 +227,9 @@ export async function fetchTrace(sensor, period, signal) {
     })),
     sql(`SELECT unit, description FROM series ${whereClause(sensor)}`, signal),
   ]);
+  // The readings are still worth showing while a ruling keeps `trend` from answering.
+  const { buckets, notices } =
+    trend.summaries.length > 0 ? stored : await fetchBuckets("readings", sensor, period, signal);
   const agreed = agreedBuckets(buckets, trend.summaries);
   const points = lineOf(agreed, trend, period);
   const samples = [...agreed.values()].reduce((sum, bucket) => sum + bucket.count, 0);

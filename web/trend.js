@@ -5,9 +5,9 @@ import { literal, NoAnswer, signalLane, sql } from "./api.js";
 import { timeChart } from "./chart.js";
 import { saveComtrade } from "./comtrade.js";
 import { byId, el, sensorName } from "./dom.js";
-import { clockIn, count, moment } from "./format.js";
+import { clockIn, count, moment, readClock } from "./format.js";
 import { runStatement, withdraw } from "./query.js";
-import { fetchTrace, whereClause } from "./trace.js";
+import { fetchTrace, instant, readOff, whereClause } from "./trace.js";
 import { saveView, view } from "./view.js";
 
 /** @typedef {import('./trace.js').Period} Period */
@@ -40,18 +40,31 @@ function periodOf(from_us, to_us) {
 }
 
 /**
+ * The times of its first and last sample. Only those under former names need to be read.
+ * @param {string[]} sensor
+ * @param {AbortSignal} signal
+ */
+async function extentOf(sensor, signal) {
+  const where = whereClause(sensor);
+  const ends = "epoch_us(min(time)), epoch_us(max(time))";
+  const [own] = (await sql(`SELECT ${ends} FROM samples ${where}`, signal)).rows;
+  const later = own[1] === null ? "" : `AND time >= ${instant(Number(own[1]))}`;
+  return sql(
+    `SELECT ${ends} FROM ((SELECT time FROM readings ${where} LIMIT 1)
+                          UNION ALL SELECT time FROM readings ${where} ${later})`,
+    signal,
+  );
+}
+
+/**
  * The period picked in the list, by the office's clock. None if there is nothing in all time.
  * @param {AbortSignal} signal
  */
 async function pickedPeriod(signal) {
   const length = byId("period").value;
-  const statements = length
-    ? [`SELECT epoch_us(now() - INTERVAL ${literal(length)}), epoch_us(now())`]
-    : view.sensors.map(
-        (sensor) =>
-          `SELECT epoch_us(min(time)), epoch_us(max(time)) FROM samples ${whereClause(sensor)}`,
-      );
-  const pending = statements.map((statement) => sql(statement, signal));
+  const pending = length
+    ? [sql(`SELECT epoch_us(now() - INTERVAL ${literal(length)}), epoch_us(now())`, signal)]
+    : view.sensors.map((sensor) => extentOf(sensor, signal));
   const ends = (await Promise.allSettled(pending))
     .flatMap((answer) => (answer.status === "fulfilled" ? answer.value.rows[0] : []))
     .filter((end) => typeof end === "number");
@@ -79,9 +92,12 @@ function chartIn(figure, traces, period, digits) {
           tables,
           tables.map(() => [WIDEN_HOLES, WIDEN_HOLES]),
         );
+  const clock = (/** @type {number} */ at) => clockIn(at, byId("zone").value).slice(11, 23);
   const lines = traces.map(({ sensor, points, format, isWhole, isRescaled, unit }) => {
     if (traces.length === 1) {
-      return { format, isWhole, textAt: (/** @type {number} */ at) => points[at]?.text };
+      const textAt = (/** @type {number} */ at) =>
+        points[at] && readOff(points[at], points[at].seconds, clock);
+      return { format, isWhole, textAt };
     }
     const label = sensor.filter(Boolean).join(" ");
     const textAt = (/** @type {number} */ at) => {
@@ -93,10 +109,10 @@ function chartIn(figure, traces, period, digits) {
       // A lone sample is followed by a hole, which is as near the pointer.
       const isNear =
         before && data[0][at] - before.seconds < (period.to_us - period.from_us) / 1e6 / NEAR_PARTS;
-      if (last?.thinned_until && data[0][at] > last.seconds && data[0][at] < last.thinned_until) {
-        return `${last.text} at ${clockIn(last.seconds, byId("zone").value).slice(11, 23)}`;
-      }
-      return last?.text ?? (isNear ? before.text : null);
+      if (last?.text) return readOff(last, data[0][at], clock);
+      return isNear && before.text
+        ? `${before.text} at ${clock(before.sampled_at ?? before.seconds)}`
+        : null;
     };
     return { format, isWhole, textAt, label, axis: isRescaled ? label : (unit ?? label) };
   });
@@ -178,14 +194,10 @@ function showPeriod(period) {
 function plotTypedPeriod() {
   const signal = nextSignal();
   return present("trend", signal, async () => {
-    const ends = ENDS.map(([id, end]) => {
+    const [from_us, to_us] = ENDS.map(([id, end]) => {
       const { value, defaultValue } = byId(id);
-      return shown && value === defaultValue
-        ? shown[end]
-        : `epoch_us(TIMESTAMPTZ ${literal(value)})`;
+      return shown && value === defaultValue ? shown[end] : readClock(value, byId("zone").value);
     });
-    const { rows } = await sql(`SELECT ${ends}`, signal, { time_zone: byId("zone").value });
-    const [from_us, to_us] = /** @type {number[]} */ (rows[0]);
     if (!(from_us < to_us)) throw new Error("From must be before To.");
     view.zoom = periodOf(from_us, to_us);
     releaseBoxes();
@@ -256,9 +268,9 @@ byId("trend-comtrade").onclick = () => shown && saveComtrade(view.sensors, shown
 byId("zoom-out").onclick = zoomOut;
 byId("trend-refresh").onclick = zoomOut;
 byId("trend-sql").onclick = () => {
-  const columns = "source, db, key, field, time, time_ns, value, int_value, text_value";
+  const columns = "source, db, key, field, time, time_ns, value, int_value, text_value, left_out";
   const parts = view.sensors.map(
-    (sensor) => `SELECT ${columns} FROM samples\n${whereClause(sensor, shown)}`,
+    (sensor) => `SELECT ${columns} FROM readings\n${whereClause(sensor, shown)}`,
   );
   rawSamples = `${parts.join("\nUNION ALL ")}\nORDER BY time_ns`;
   runStatement(rawSamples);

@@ -58,7 +58,8 @@ std::vector<std::string> requests() {
            PartialScan{.of_integers = true, .of_spread = true, .grain_ns = kSecondNs},
            NewestScan{.instant_ns = kSecondNs, .quality = quality},
            TrendScan{edges_ns, 400 * kSecondNs, {}, kSecondNs}, EnergyScan{metering},
-           EnergyTotalScan{metering}, CorrectionsScan{}, DeletionsScan{}, ConflictsScan{}}) {
+           EnergyTotalScan{metering}, CorrectionsScan{}, DeletionsScan{}, ConflictsScan{},
+           ReadingScan{}}) {
     made.emplace_back(ScanRequest{.selection = all, .kind = kind, .wanted_cells = 1});
     made.emplace_back(PinRequest{.source = "s01",
                                  .lease = 1min,

@@ -167,9 +167,9 @@ std::string map_of(const PostgresqlSettings& settings) {
 }
 
 bool is_weir_table(const Word& word) {
-  constexpr std::array kTables = {"samples",   "series",   "latest",         "corrections",
-                                  "deletions", "chains",   "lineage_breaks", "sensors",
-                                  "audit",     "conflicts"};
+  constexpr std::array kTables = {"samples",   "series",    "latest",         "corrections",
+                                  "deletions", "chains",    "lineage_breaks", "sensors",
+                                  "audit",     "conflicts", "amendments",     "readings"};
   return std::ranges::count(kTables, word.value()) > 0 && !word.text.ends_with('\'');
 }
 

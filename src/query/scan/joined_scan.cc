@@ -26,7 +26,7 @@ class JoinedScan {
     for (const SeriesId series : selection_.series) {
       const SourcedName name{snapshot_.source(), snapshot_.catalog().name(series).copy()};
       WEIR_ASSIGN(const std::vector<NameInUse> names, former_names_.names_of(name));
-      WEIR_TRY(metering_ != nullptr ? add_bill(series, names) : add_trend(series, names));
+      WEIR_TRY(metering_ != nullptr ? add_bill(series, names) : add_joined(series, names));
       WEIR_TRY(out_.pulse());
     }
     return scan_some(snapshot_, std::move(plain_), {});
@@ -37,6 +37,9 @@ class JoinedScan {
     const Selection part{std::move(series), selection_.from_ns, selection_.to_ns};
     if (const auto* trend = std::get_if<TrendScan>(&kind_)) {
       return scan(rows, part, *trend, sensors_, out_);
+    }
+    if (const auto* readings = std::get_if<ReadingScan>(&kind_)) {
+      return scan(rows, part, *readings, sensors_, out_);
     }
     const auto* energy = std::get_if<EnergyScan>(&kind_);
     return energy != nullptr
@@ -54,9 +57,10 @@ class JoinedScan {
     return ok();
   }
 
-  Status add_trend(SeriesId series, const std::vector<NameInUse>& names) {
+  Status add_joined(SeriesId series, const std::vector<NameInUse>& names) {
     if (names.size() == 1) return add_plain(series);
-    WEIR_ASSIGN(const auto rows, JoinedRows::open(former_names_, series, names, Use::trend));
+    const Use use = std::holds_alternative<TrendScan>(kind_) ? Use::trend : Use::unamended;
+    WEIR_ASSIGN(const auto rows, JoinedRows::open(former_names_, series, names, use));
     return scan_alone(series, *rows, {});
   }
 
@@ -86,7 +90,7 @@ class JoinedScan {
     WEIR_ASSIGN(MeterNotes notes, notes_on_names(former_names_, names, claim, *metering_, viewer_));
     const auto open = [&](Use use) { return JoinedRows::open(former_names_, series, names, use); };
     WEIR_ASSIGN(const auto rows, open(Use::bill));
-    WEIR_ASSIGN(const auto unamended, open(Use::bill_without_amendments));
+    WEIR_ASSIGN(const auto unamended, open(Use::unamended));
     WEIR_ASSIGN(const auto unestimated, open(Use::bill_without_estimates));
     WEIR_TRY(check_former_sources(former_names_, names, *rows, *metering_));
     if (amended != 0) notes.without_amendments = unamended.get();
@@ -108,7 +112,8 @@ class JoinedScan {
 }  // namespace
 
 bool follows_aliases(const ScanKind& kind) {
-  return std::holds_alternative<TrendScan>(kind) || metering_of(kind) != nullptr;
+  return std::holds_alternative<TrendScan>(kind) || std::holds_alternative<ReadingScan>(kind) ||
+         metering_of(kind) != nullptr;
 }
 
 Status scan_joined(const Snapshot& snapshot, const Selection& selection, const ScanKind& kind,

@@ -1,4 +1,4 @@
-// Trends and bills follow a sensor through its aliases, and bills take in its amendments.
+// Trends, readings and bills follow a sensor through its aliases, and bills take in its amendments.
 #pragma once
 
 #include "query/scan/scans.h"

@@ -40,14 +40,13 @@ class ScopeCheck {
       WEIR_TRY(check_field(quality->field, marks_bad_samples(quality->field) ||
                                                (declared && declared->field == quality->field)));
     }
-    const Metering* metering = metering_of(kind_);
-    const bool is_trend = std::holds_alternative<TrendScan>(kind_);
-    if (metering == nullptr && !is_trend) return ok();
+    if (!follows_aliases(kind_)) return ok();
     for (const std::string_view field : kQualityFields) {
       if (!quality) WEIR_TRY(check_field(field, true));
     }
     if (!quality) WEIR_TRY(check_field(kValidField, true));
-    if (is_trend) return ok();
+    const Metering* metering = metering_of(kind_);
+    if (metering == nullptr) return ok();
     const std::string& serial = metering->serial_field;
     return serial.empty() ? ok() : check_field(serial, serial == kSerialField);
   }

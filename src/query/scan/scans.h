@@ -13,6 +13,7 @@
 #include "query/page.h"
 #include "query/scan/changes_scan.h"
 #include "query/scan/newest.h"
+#include "query/scan/readings.h"
 #include "query/scan/sieve.h"
 #include "query/scan/trend.h"
 #include "query/sensors/amendment_scan.h"
@@ -74,7 +75,7 @@ struct ConflictsScan {
 
 using ScanKind = std::variant<SampleScan, PartialScan, NewestScan, TrendScan, EnergyScan,
                               CorrectionsScan, DeletionsScan, EnergyTotalScan, SensorScan,
-                              ConflictsScan, ChangesScan, AmendmentScan>;
+                              ConflictsScan, ChangesScan, AmendmentScan, ReadingScan>;
 
 bool heeds_sensors(const ScanKind& kind);
 // Null unless it bills.

@@ -125,7 +125,7 @@ Result<SeriesId> JoinedRows::add_track(std::vector<NameInUse> names) const {
   for (const NameInUse& used : names) {
     const std::span<const Amendment> own =
         former_names_.catalog().amendments_of(used.name.source, SeriesView::of(used.name.series));
-    if (own.empty() || use_ == Use::trend || use_ == Use::bill_without_amendments) continue;
+    if (own.empty() || use_ == Use::trend || use_ == Use::unamended) continue;
     WEIR_ASSIGN(const int64_t free_ns, former_names_.free_since_ns(used));
     WEIR_ASSIGN(const bool is_left, former_names_.is_out_of_use(used.name, used.until_ns));
     for (Amendment one : own) {

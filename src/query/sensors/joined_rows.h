@@ -13,7 +13,7 @@ class JoinedRows final : public RowOverlay {
  public:
   // A trend takes no amendments. It is refused where only rollups are left, and has no value in a
   // time that a former name's source has yet to deliver.
-  enum class Use : uint8_t { trend, bill, bill_without_estimates, bill_without_amendments };
+  enum class Use : uint8_t { trend, bill, bill_without_estimates, unamended };
 
   // From this time on, the sensor's samples are those of this one of its names.
   struct Turn {

@@ -32,6 +32,11 @@ Status read_samples(const CallArguments& given, ScanUse& use) {
   return ok();
 }
 
+Status read_readings(const CallArguments& given, ScanUse& use) {
+  WEIR_ASSIGN(std::get<ReadingScan>(*use.kind).quality, quality_of(given));
+  return ok();
+}
+
 Status changes(const CallArguments& given, ScanUse& use) {
   const auto since = given.text("since");
   if (!since) return invalid("give since := MARK, or since := 'start'");
@@ -117,6 +122,11 @@ Status energy_total(const CallArguments& given, ScanUse& use) {
 template <void (*Add)(ScanColumns&)>
 void with_columns(ScanUse& use) {
   Add(use.columns);
+}
+
+void reading_columns(ScanUse& use) {
+  add_value_columns(use.columns, "", ReadingScan::value);
+  use.columns.push_back({"left_out", Shape::text, ReadingScan::left_out});
 }
 
 void change_columns(ScanUse& use) {
@@ -230,6 +240,7 @@ unique_ptr<FunctionData> bind(ClientContext& context, TableFunctionBindInput& in
   const auto& table = input.info->Cast<Table>();
   // The other kinds need samples from outside the times of the rows that they give.
   auto use = make_uniq<ScanUse>(std::holds_alternative<SampleScan>(table.kind) ||
+                                std::holds_alternative<ReadingScan>(table.kind) ||
                                 std::holds_alternative<ChangesScan>(table.kind) ||
                                 std::holds_alternative<CorrectionsScan>(table.kind) ||
                                 std::holds_alternative<ConflictsScan>(table.kind));
@@ -282,6 +293,7 @@ void register_scan_tables(ExtensionLoader& loader) {
   add("read_series", {}, {}, SensorScan{}, series_columns, nullptr);
   add("read_amendments", {}, {}, AmendmentScan{}, amendment_columns, nullptr);
   add("read_samples", {}, quality, SampleScan{}, with_columns<add_sample_columns>, read_samples);
+  add("read_readings", {}, quality, ReadingScan{}, reading_columns, read_readings);
   add("changes", {}, {{"since", text}, {"until", text}}, ChangesScan{}, change_columns, changes);
   add("read_latest", {}, quality, NewestScan{}, with_columns<add_latest_columns>, read_latest);
   add("values_at", {any}, quality, NewestScan{}, with_columns<add_values_at_columns>, values_at);

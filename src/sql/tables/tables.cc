@@ -22,6 +22,7 @@ CREATE VIEW samples AS FROM read_samples();
 CREATE VIEW series AS FROM read_series();
 CREATE VIEW sensors AS FROM read_sensors();
 CREATE VIEW amendments AS FROM read_amendments();
+CREATE VIEW readings AS FROM read_readings();
 CREATE VIEW latest AS FROM read_latest();
 CREATE VIEW corrections AS FROM read_corrections();
 CREATE VIEW deletions AS FROM read_deletions();
