@@ -8,6 +8,7 @@ the plant has been down. Fails unless the plant then has every value that was ac
 import argparse
 import asyncio
 import contextlib
+import functools
 import random
 import struct
 import sys
@@ -51,7 +52,7 @@ class Rtus:
     async def serve(self) -> None:
         for rate in self.rates:
             server = await asyncio.start_server(
-                lambda r, w, a=rate: self.talk(r, w, a), "127.0.0.1"
+                functools.partial(self.talk, rate=rate), "127.0.0.1"
             )
             self.ports.append(server.sockets[0].getsockname()[1])
         await asyncio.Event().wait()
@@ -116,14 +117,14 @@ def run(options: argparse.Namespace, folder: Path, cluster: Cluster) -> None:
             node.start(wait=False)
         plant.leader()
         began = time.monotonic()
-        wait_until(lambda: collector.status()["waiting_bytes"] < 2e6, "an empty spool", 3600)
+        wait_until(lambda: bool(collector.status()["waiting_bytes"] < 2e6), "an empty spool", 3600)
         took = time.monotonic() - began
         print(f"emptied in {took:.1f} s, or {took * 3600 / options.outage:.0f} s for an hour")
 
         rtus.is_sending = False
         wait_until(lambda: rtus.acknowledged == rtus.sent, "the last acknowledgements")
         count = "SELECT count(*) FROM samples WHERE field = 'value'"
-        wait_until(lambda: plant.nodes[0].sql(count)["rows"] == [[rtus.sent]], "every value")
+        wait_until(lambda: bool(plant.nodes[0].sql(count)["rows"] == [[rtus.sent]]), "every value")
         print(f"all {rtus.sent:,} values are saved")
 
 

@@ -83,6 +83,7 @@ DataUnit Outstation::write(const std::string& bytes, int64_t now_ns, std::string
     }
     const int64_t time_ns =
         object.tag ? event_time(*tracked, *object.tag, now_ns) : tracked->point.stamp(now_ns);
+    if (object.tag) unsettled_times_.emplace_back(tracked, time_ns);
     tracked->point.write(object.value, object.quality, time_ns, lines,
                          object.has_useless_tag ? ",time_quality=\"invalid\"" : "");
   }
@@ -92,6 +93,13 @@ DataUnit Outstation::write(const std::string& bytes, int64_t now_ns, std::string
 void Outstation::settle(bool are_saved) {
   if (are_saved) std::ranges::move(unsettled_, std::back_inserter(saved_));
   unsettled_.clear();
+  // Events that come again must get the same times.
+  for (; !are_saved && !unsettled_times_.empty(); unsettled_times_.pop_back()) {
+    const auto [tracked, time_ns] = unsettled_times_.back();
+    if (time_ns % kMillisecondNs == 0) std::erase(tracked->event_times_ns, time_ns);
+    std::ranges::replace(tracked->event_times_ns, time_ns, time_ns - 1);
+  }
+  unsettled_times_.clear();
   while (saved_.size() > kRememberedUnits) saved_.pop_front();
 }
 

@@ -60,6 +60,7 @@ class Outstation {
   size_t unlisted_ = 0;
   // Units of events, as they came. The device may not have heard that the last few were saved.
   std::vector<std::string> unsettled_;
+  std::vector<std::pair<Tracked*, int64_t>> unsettled_times_;
   std::deque<std::string> saved_;
   std::multiset<std::string> may_be_repeated_;
 };

@@ -82,8 +82,10 @@ TEST_F(Iec104Outstation, EventsWhoseAcknowledgementWasLostAreSavedOnce) {
 
 TEST_F(Iec104Outstation, ButOneThatWasNotSavedIsTakenWhenItComesAgain) {
   write(event(true));
+  write(event(false));
   reconnect(false);
-  EXPECT_NE(write(event(true)), "");
+  EXPECT_EQ(write(event(true)), line(true, kFirst));
+  EXPECT_EQ(write(event(false)), line(false, kFirst, 1));
 }
 
 TEST_F(Iec104Outstation, AUnitOfAWrongLengthOrAnUnknownTypeIsCounted) {
