@@ -48,10 +48,12 @@ class TimeNumbers {
 };
 
 // The groups of the part that one thread is reading.
-class Groups final : public OperatorState {
+class Groups final : public StandIn::Work {
  public:
-  Groups(ClientContext& context, const PhysicalHashAggregate& aggregate)
-      : time_column_(*TimeGroups::group_column(aggregate)),
+  Groups(ClientContext& context, const PhysicalHashAggregate& aggregate,
+         const std::vector<int64_t>& cuts)
+      : cuts_(cuts),
+        time_column_(*TimeGroups::group_column(aggregate)),
         allocator_(BufferAllocator::Get(context)),
         arena_(allocator_) {
     for (const ExpressionPtr& expression : aggregate.grouped_aggregate_data.aggregates) {
@@ -64,11 +66,15 @@ class Groups final : public OperatorState {
   Groups(const Groups&) = delete;
   ~Groups() override { clear(); }
 
+  bool pass(DataChunk& input, DataChunk& output) override { return !add(input) && give(output); }
+  bool finish(DataChunk& output) override { return give(output); }
+
+ private:
   // False, with nothing done, if the rows are of another part.
-  bool add(DataChunk& input, const std::vector<int64_t>& cuts) {
+  bool add(DataChunk& input) {
     input.data[time_column_].Flatten(input.size());
     const std::span times(FlatVector::GetData<int64_t>(input.data[time_column_]), input.size());
-    const auto part = std::ranges::upper_bound(cuts, times[0]) - cuts.begin();
+    const auto part = std::ranges::upper_bound(cuts_, times[0]) - cuts_.begin();
     if (part != part_ && given_ < count_) return false;
     if (std::exchange(part_, part) != part) clear();
     for (size_t row = 0; row < times.size(); ++row) {
@@ -95,7 +101,6 @@ class Groups final : public OperatorState {
     return true;
   }
 
- private:
   struct Call {
     const BoundAggregateExpression* bound;
     size_t offset;  // of its state in a group
@@ -170,6 +175,7 @@ class Groups final : public OperatorState {
     count_ = given_ = 0;
   }
 
+  const std::vector<int64_t>& cuts_;
   const size_t time_column_;
   std::vector<Call> calls_;
   size_t group_bytes_ = 0;
@@ -199,11 +205,7 @@ std::optional<size_t> TimeGroups::group_column(const PhysicalOperator& step) {
 }
 
 TimeGroups::TimeGroups(PhysicalPlan& plan, PhysicalHashAggregate& replaced)
-    : PhysicalOperator(plan, PhysicalOperatorType::EXTENSION, replaced.types,
-                       replaced.estimated_cardinality),
-      replaced_(replaced) {
-  children.push_back(replaced.children[0]);
-}
+    : StandIn(plan, replaced), replaced_(replaced) {}
 
 void TimeGroups::set_cuts(std::vector<int64_t> cuts_ns) {
   cuts_ = std::move(cuts_ns);
@@ -212,24 +214,7 @@ void TimeGroups::set_cuts(std::vector<int64_t> cuts_ns) {
 }
 
 unique_ptr<OperatorState> TimeGroups::GetOperatorState(ExecutionContext& context) const {
-  return make_uniq<Groups>(context.client, replaced_);
-}
-
-OperatorResultType TimeGroups::Execute(ExecutionContext& /*context*/, DataChunk& input,
-                                       DataChunk& output, GlobalOperatorState& /*shared*/,
-                                       OperatorState& state) const {
-  auto& groups = state.Cast<Groups>();
-  if (groups.add(input, cuts_)) return OperatorResultType::NEED_MORE_INPUT;
-  groups.give(output);
-  return OperatorResultType::HAVE_MORE_OUTPUT;
-}
-
-OperatorFinalizeResultType TimeGroups::FinalExecute(ExecutionContext& /*context*/,
-                                                    DataChunk& output,
-                                                    GlobalOperatorState& /*shared*/,
-                                                    OperatorState& state) const {
-  return state.Cast<Groups>().give(output) ? OperatorFinalizeResultType::HAVE_MORE_OUTPUT
-                                           : OperatorFinalizeResultType::FINISHED;
+  return make_uniq<Groups>(context.client, replaced_, cuts_);
 }
 
 }  // namespace weir

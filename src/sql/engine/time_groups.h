@@ -6,9 +6,11 @@
 #include <duckdb/execution/operator/aggregate/physical_hash_aggregate.hpp>
 #include <optional>
 
+#include "sql/pushdown/stand_in.h"
+
 namespace weir {
 
-class TimeGroups final : public duckdb::PhysicalOperator {
+class TimeGroups final : public StandIn {
  public:
   // The input's column by which `step` groups, if it is an aggregate that this could stand for.
   static std::optional<size_t> group_column(const duckdb::PhysicalOperator& step);
@@ -21,21 +23,6 @@ class TimeGroups final : public duckdb::PhysicalOperator {
 
   duckdb::unique_ptr<duckdb::OperatorState> GetOperatorState(
       duckdb::ExecutionContext& context) const override;
-  duckdb::OperatorResultType Execute(duckdb::ExecutionContext& context, duckdb::DataChunk& input,
-                                     duckdb::DataChunk& output, duckdb::GlobalOperatorState& shared,
-                                     duckdb::OperatorState& state) const override;
-  duckdb::OperatorFinalizeResultType FinalExecute(duckdb::ExecutionContext& context,
-                                                  duckdb::DataChunk& output,
-                                                  duckdb::GlobalOperatorState& shared,
-                                                  duckdb::OperatorState& state) const override;
-  bool ParallelOperator() const override { return true; }
-  bool RequiresFinalExecute() const override { return true; }
-  // It gives rows later than it takes them, so the answer must not be ordered by the scan's parts:
-  // that would wait for ever. DuckDB asks only sources, and this changes nothing else.
-  bool IsSource() const override { return true; }
-  duckdb::OrderPreservationType SourceOrder() const override {
-    return duckdb::OrderPreservationType::NO_ORDER;
-  }
 
  private:
   const duckdb::PhysicalHashAggregate& replaced_;

@@ -70,6 +70,14 @@ TEST_F(ScanCutsTest, EachRowCountsOnce) {
       "[1000]");
 }
 
+TEST_F(ScanCutsTest, AWindowGetsEachLongSeriesWhole) {
+  EXPECT_EQ(run("SELECT key, count(*) FILTER (step IS NULL), min(step), max(step), max(n) FROM ("
+                "SELECT key, lead(int_value) OVER w - int_value AS step, count(*) OVER w AS n "
+                "FROM samples WHERE source = 's01' WINDOW w AS (PARTITION BY key ORDER BY time)) "
+                "GROUP BY key ORDER BY key"),
+            R"(["other",1,-3,-3,200000],["pmu",1,1,1,600000])");
+}
+
 TEST_F(ScanCutsTest, APivotHasEachTimeOnceWhetherOrNotItsSeriesShareIt) {
   for (const char* sources : {"= 's01'", "LIKE 's%'"}) {
     for (const char* time : {"time", "time_ns"}) {

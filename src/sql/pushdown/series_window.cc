@@ -21,7 +21,7 @@ const BoundWindowExpression& call_at(const PhysicalWindow& window, size_t index)
 
 // One thread's rows. Most go out in the chunk in which they came, with no column copied. Only the
 // last few of each chunk wait, if a call must see the rows after them.
-class Stream final : public OperatorState {
+class Stream final : public StandIn::Work {
  public:
   Stream(ClientContext& context, const PhysicalWindow& window, std::span<const WindowReach> reaches)
       : hasher_(context, call_at(window, 0).partitions) {
@@ -41,8 +41,7 @@ class Stream final : public OperatorState {
     for (DataChunk& chunk : waiting_) chunk.Initialize(context, window.children[0].get().types);
   }
 
-  // True if it must be called with the same input once more.
-  bool pass(DataChunk& input, DataChunk& output) {
+  bool pass(DataChunk& input, DataChunk& output) override {
     if (!std::exchange(is_amid_input_, false)) {
       take(input);
       waiting_given_ = std::min<size_t>(waiting().size(), ready_ - given_);
@@ -57,7 +56,10 @@ class Stream final : public OperatorState {
     return false;
   }
 
-  void finish(DataChunk& output) { give(waiting(), rows_.size() - given_, output); }
+  bool finish(DataChunk& output) override {
+    give(waiting(), rows_.size() - given_, output);
+    return false;
+  }
 
  private:
   DataChunk& waiting() { return waiting_[side_]; }
@@ -186,30 +188,10 @@ Vector& PartitionHasher::hash(DataChunk& rows) {
 
 SeriesWindow::SeriesWindow(PhysicalPlan& plan, PhysicalWindow& replaced,
                            std::vector<WindowReach> reaches)
-    : PhysicalOperator(plan, PhysicalOperatorType::EXTENSION, replaced.types,
-                       replaced.estimated_cardinality),
-      replaced_(replaced),
-      reaches_(std::move(reaches)) {
-  children.push_back(replaced.children[0]);
-}
+    : StandIn(plan, replaced), replaced_(replaced), reaches_(std::move(reaches)) {}
 
 unique_ptr<OperatorState> SeriesWindow::GetOperatorState(ExecutionContext& context) const {
   return make_uniq<Stream>(context.client, replaced_, reaches_);
-}
-
-OperatorResultType SeriesWindow::Execute(ExecutionContext& /*context*/, DataChunk& input,
-                                         DataChunk& output, GlobalOperatorState& /*shared*/,
-                                         OperatorState& state) const {
-  const bool has_more = input.size() > 0 && state.Cast<Stream>().pass(input, output);
-  return has_more ? OperatorResultType::HAVE_MORE_OUTPUT : OperatorResultType::NEED_MORE_INPUT;
-}
-
-OperatorFinalizeResultType SeriesWindow::FinalExecute(ExecutionContext& /*context*/,
-                                                      DataChunk& output,
-                                                      GlobalOperatorState& /*shared*/,
-                                                      OperatorState& state) const {
-  state.Cast<Stream>().finish(output);
-  return OperatorFinalizeResultType::FINISHED;
 }
 
 }  // namespace weir

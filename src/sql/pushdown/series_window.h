@@ -5,6 +5,7 @@
 #include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/execution/operator/aggregate/physical_window.hpp>
 
+#include "sql/pushdown/stand_in.h"
 #include "sql/pushdown/window_calls.h"
 
 namespace weir {
@@ -25,7 +26,7 @@ class PartitionHasher {
 };
 
 // Each thread must get whole series, in order of time, and no two series may have the same hash.
-class SeriesWindow final : public duckdb::PhysicalOperator {
+class SeriesWindow final : public StandIn {
  public:
   // `reaches` has one for each of the window's calls.
   SeriesWindow(duckdb::PhysicalPlan& plan, duckdb::PhysicalWindow& replaced,
@@ -33,21 +34,6 @@ class SeriesWindow final : public duckdb::PhysicalOperator {
 
   duckdb::unique_ptr<duckdb::OperatorState> GetOperatorState(
       duckdb::ExecutionContext& context) const override;
-  duckdb::OperatorResultType Execute(duckdb::ExecutionContext& context, duckdb::DataChunk& input,
-                                     duckdb::DataChunk& output, duckdb::GlobalOperatorState& shared,
-                                     duckdb::OperatorState& state) const override;
-  duckdb::OperatorFinalizeResultType FinalExecute(duckdb::ExecutionContext& context,
-                                                  duckdb::DataChunk& output,
-                                                  duckdb::GlobalOperatorState& shared,
-                                                  duckdb::OperatorState& state) const override;
-  bool ParallelOperator() const override { return true; }
-  bool RequiresFinalExecute() const override { return true; }
-  // As with TimeGroups: some rows come out later than they went in, so the answer must not be
-  // ordered by the scan's parts.
-  bool IsSource() const override { return true; }
-  duckdb::OrderPreservationType SourceOrder() const override {
-    return duckdb::OrderPreservationType::NO_ORDER;
-  }
 
  private:
   const duckdb::PhysicalWindow& replaced_;
