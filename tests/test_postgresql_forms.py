@@ -526,6 +526,21 @@ def test_the_replicas_aggregate_by_the_groups_that_tools_ask_for(session, key):
     assert "Aggregates" in plan[0][1]
 
 
+@pytest.mark.parametrize("zone", ["UTC", "Europe/Stockholm"])
+def test_a_quoted_edge_of_a_series_takes_the_other_edges_type(agree, zone):
+    statements = []
+    for kind in ("timestamp", "timestamptz"):
+        for start, end in ((kind, ""), ("", kind)):
+            series = f"generate_series({start} '2024-10-26 22:00', {end} '2024-10-27 05:00', '1h')"
+            statements += [f"SELECT t::text FROM {series} t", f"SELECT {series}::text"]
+    agree(statements, zone)
+
+
+def test_a_session_knows_its_process_id_and_is_no_standby(session):
+    asked = "SELECT pg_catalog.pg_backend_pid(), pg_is_in_recovery()"
+    assert session.execute(asked).fetchall() == [(session.info.backend_pid, False)]
+
+
 def test_a_series_of_dates_is_one_of_instants(agree):
     series = "generate_series(date '2024-10-26', date '2024-11-28', interval '1 {}') d"
     steps = [

@@ -117,7 +117,7 @@ const Target kMessages("postgresql_connection", conversations, [](std::string_vi
     pg::Channel channel(socket);
     if (!pg::read_startup(socket, channel, {}).ok()) return;
     PlainSession session;
-    pg::Variables variables("user");
+    pg::Variables variables("user", 1);
     const auto still_allowed = [] { return ok(); };
     TokenPass pass;
     pg::Executor executor(channel, session, variables, [] { return false; }, pass);

@@ -26,7 +26,7 @@ const Target kPostgresql("postgresql", inputs, [](std::string_view input) {
   const std::string text(input);
   CommonAllowance common{SIZE_MAX / 2};
   Allowance allowance(common);
-  pg::Variables variables("user");
+  pg::Variables variables("user", 1);
   Tokens script(text);
   for (std::string_view statement; !(statement = script.next_statement()).empty();) {
     std::vector<int32_t> oids;

@@ -51,6 +51,7 @@ const Rules& general_rules() {
       {"version()", fmt::format("'PostgreSQL 15.0 (Weir {})'", version())},
       {"current_schema()", "'public'"},
       {"current_database()", "'weir'"},
+      {"pg_is_in_recovery()", "false"},
       {"pg_client_encoding()", "'UTF8'"},
       // How psycopg2 writes an empty list.
       {"any('{}')", "ANY([])"},
@@ -198,6 +199,9 @@ std::string fill_in_settings(const std::string& query, const PostgresqlSettings&
   return rewrite(query, [&](Words rest) -> Replacement {
     if (rest[0].is("current_user") || rest[0].is("session_user")) {
       return {1, quote(settings.at("session_authorization"), '\'')};
+    }
+    if (rest.size() >= 3 && rest[0].is("pg_backend_pid") && rest[1].is("(") && rest[2].is(")")) {
+      return {3, fmt::format("CAST({} AS INT)", settings.at("backend_pid"))};
     }
     if (rest.size() < 4 || !rest[0].is("current_setting") || !rest[1].is("(")) return {};
     if (!rest[2].text.ends_with('\'') || !rest[3].is(")")) {

@@ -84,7 +84,8 @@ class Server {
     socket.set_timeout(std::max(kStallTimeout, engine_.time_limit()));
 
     visit.session = engine_.open_session(caller);
-    Variables& variables = visit.variables.emplace(token.name);
+    const uint64_t key = new_key();
+    Variables& variables = visit.variables.emplace(token.name, key >> 32);
     for (const auto& [name, value] : startup.parameters) {
       // Any database name will do: there is one.
       if (name != "user" && name != "database") WEIR_TRY(variables.set(name, value, false));
@@ -100,7 +101,7 @@ class Server {
     Executor& executor = visit.executor.emplace(
         channel, *visit.session, variables, [&socket] { return socket.peer_hung_up(); },
         visit.pass);
-    visit.key = enlist(executor);
+    visit.key = enlist(key, executor);
     channel.compose('K', [&](std::string& out) { put(out, visit.key); });
     return begin_conversation(channel, executor, variables, still_allowed);
   }
@@ -112,9 +113,11 @@ class Server {
   }
 
   // Clients read the key's halves as a process id, which must be positive, and a secret.
-  uint64_t enlist(Executor& executor) {
-    const uint64_t key = ByteReader(secure_random(sizeof key)).fixed<uint64_t>() >> 2 | uint64_t{1}
-                                                                                            << 62;
+  static uint64_t new_key() {
+    return ByteReader(secure_random(sizeof(uint64_t))).fixed<uint64_t>() >> 2 | uint64_t{1} << 62;
+  }
+
+  uint64_t enlist(uint64_t key, Executor& executor) {
     const std::lock_guard lock(mutex_);
     sessions_[key] = &executor;
     return key;

@@ -95,6 +95,7 @@ const std::vector<Known> kKnown = {
     {"server_encoding", "UTF8", nullptr, true},
     {"server_version", "15.0", nullptr, true},
     {"session_authorization", "", nullptr, true},
+    {"backend_pid", "0"},
     {"standard_conforming_strings", "on", nullptr, true},
     {"TimeZone", "UTC", check_time_zone, true},
     {"bytea_output", "hex", nullptr, false},
@@ -124,9 +125,10 @@ std::vector<std::string> Variables::names() {
   return names;
 }
 
-Variables::Variables(const std::string& user) {
+Variables::Variables(const std::string& user, uint32_t backend_pid) {
   for (const Known& known : kKnown) current_[absl::AsciiStrToLower(known.name)] = known.initial;
   current_["session_authorization"] = user;
+  current_["backend_pid"] = std::to_string(backend_pid);
   keep_as_defaults();
 }
 

@@ -20,7 +20,8 @@ class Variables {
 
   static std::vector<std::string> names();
 
-  explicit Variables(const std::string& user);
+  // `backend_pid` is the half of its key for cancelling that clients take for a process id.
+  Variables(const std::string& user, uint32_t backend_pid);
 
   // No value restores the one that the connection began with. `local` lasts for the transaction.
   Status set(const std::string& name, const std::optional<std::string>& value, bool local);

@@ -102,9 +102,15 @@ bool is_series(const ParsedExpression& expression) {
   return is_call_of(expression, "generate_series");
 }
 
+// Of either edge, given the other. A text takes the type of a timestamp at the other edge.
 // A series of dates is one of instants. In UTC it stays one of timestamps, which means the same.
 ExpressionPtr bind_series_start(FunctionBindExpressionInput& input) {
   ExpressionPtr start = std::move(input.children[0]);
+  if (const LogicalType& other = input.children[1]->return_type;
+      start->return_type == LogicalType::VARCHAR &&
+      (other == LogicalType::TIMESTAMP || other == LogicalType::TIMESTAMP_TZ)) {
+    return BoundCastExpression::AddCastToType(input.context, std::move(start), other);
+  }
   const auto is_day = [](const Expression& edge) {
     return edge.return_type == LogicalType::DATE || edge.return_type == LogicalType::VARCHAR;
   };
@@ -118,20 +124,28 @@ ExpressionPtr bind_series_start(FunctionBindExpressionInput& input) {
                                             LogicalType::TIMESTAMP_TZ);
 }
 
-void wrap_start_of(ParsedExpression& series) {
+bool is_quoted(const ParsedExpression& expression) {
+  const auto* constant = dynamic_cast<const ConstantExpression*>(&expression);
+  return constant != nullptr && constant->value.type() == LogicalType::VARCHAR;
+}
+
+void wrap_edges_of(ParsedExpression& series) {
   auto& arguments = series.Cast<FunctionExpression>().children;
   if (arguments.size() != 3) return;
-  vector<unique_ptr<ParsedExpression>> all;
-  for (const size_t edge : {0, 1}) all.push_back(arguments[edge]->Copy());
-  arguments[0] = make_uniq<FunctionExpression>(kSeriesStart, std::move(all));
+  const auto wrapped = [&](size_t edge) {
+    vector<unique_ptr<ParsedExpression>> all;
+    for (const size_t one : {edge, 1 - edge}) all.push_back(arguments[one]->Copy());
+    return make_uniq<FunctionExpression>(kSeriesStart, std::move(all));
+  };
+  auto start = wrapped(0);
+  if (is_quoted(*arguments[1])) arguments[1] = wrapped(1);
+  arguments[0] = std::move(start);
 }
 
 // In FROM, DuckDB takes a quoted step for a text, and has no series with one.
 void cast_quoted_step_of(ParsedExpression& series) {
   auto& arguments = series.Cast<FunctionExpression>().children;
-  if (arguments.size() != 3) return;
-  const auto* step = dynamic_cast<const ConstantExpression*>(arguments[2].get());
-  if (step == nullptr || step->value.type() != LogicalType::VARCHAR) return;
+  if (arguments.size() != 3 || !is_quoted(*arguments[2])) return;
   arguments[2] = make_uniq<CastExpression>(LogicalType::INTERVAL, std::move(arguments[2]));
 }
 
@@ -140,7 +154,7 @@ void unnest_series(unique_ptr<ParsedExpression>& item) {
   if (is_series(*item)) {
     const std::string name = item->GetAlias().empty() ? "generate_series" : item->GetAlias();
     item->ClearAlias();
-    wrap_start_of(*item);
+    wrap_edges_of(*item);
     vector<unique_ptr<ParsedExpression>> children;
     children.push_back(std::move(item));
     item = make_uniq<FunctionExpression>("unnest", std::move(children));
@@ -218,7 +232,7 @@ void expand_series(QueryNode& query) {
   visit_parse_tree(query, unnest_series_in, [&](TableFunctionRef& table) {
     if (is_series(*table.function)) {
       cast_quoted_step_of(*table.function);
-      wrap_start_of(*table.function);
+      wrap_edges_of(*table.function);
     } else if (names_unnest || !is_call_of(*table.function, "unnest")) {
       return;
     }
