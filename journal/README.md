@@ -126,6 +126,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 
 ## Loading
 
+- [A collector that loses nothing](collector.md)
 - [Loading files](loading.md)
 - [The loader asks, and a layout answers](load-by-layout.md)
 

@@ -24,7 +24,7 @@ class PointWriter {
   // `quality` needs no escapes. A number that is not finite has only a quality that says so.
   // `more` is further fields, each with its comma before it.
   void write(std::optional<PointValue> value, std::string_view quality, int64_t time_ns,
-             std::string& lines, std::string_view more = {});
+             std::string& lines, std::string_view more = "");
   // For a value that has no time of its own. No two get the same.
   int64_t stamp(int64_t now_ns) { return stamped_ns_ = std::max(now_ns, stamped_ns_ + 1); }
   // Ends the value in force, if there is one, so that no trend carries it on.
