@@ -1,5 +1,6 @@
 // Runs one Passage at a time for all that wait on this node. It asks only a majority at first:
-// those that answered the last time.
+// those that answered the last time. It asks the rest once that takes unusually long, so a slow
+// office does not give itself more work.
 #pragma once
 
 #include "board/messages.h"
@@ -26,7 +27,7 @@ class Barrier {
 
  private:
   Ask question() const { return {boot_ + begun_, passage_->board()->id}; }
-  void ask(bool asks_all, Turn& turn) const;
+  void ask(Turn& turn);
 
   NodeName self_;
   uint64_t boot_;
@@ -37,8 +38,11 @@ class Barrier {
   std::optional<Passage> passage_;
   std::vector<NodeName> quickest_;
   std::vector<NodeName> answered_;
-  Duration ask_all_at_{};
-  Duration patience_{};
+  std::vector<NodeName> asked_;  // about the present board
+  bool asks_all_ = false;
+  Duration began_at_{};
+  Duration ask_more_at_{};
+  Duration usual_{};  // time of a passage
 };
 
 }  // namespace weir::board

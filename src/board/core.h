@@ -22,6 +22,7 @@ class Core {
   Turn advance(Duration now);
 
   void report(const std::string& chain, Report report) { reporter_.set(chain, std::move(report)); }
+  void withdraw(const std::string& chain) { reporter_.withdraw(chain); }
   uint64_t request_barrier() { return barrier_.request(); }
   // Only if `may_edit`. The edit is settled once `has_settled` says so of its id.
   Result<BoardId> edit(const Edit& edit, Duration now);

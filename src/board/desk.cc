@@ -66,7 +66,12 @@ void Desk::hear(Hello hello, Duration now) {
   if (is_same_process && hello.serial <= peer.last.serial) return;
   if (!is_same_process) tally_.forget(hello.node);
   peer.has_all_reports &= is_same_process && hello.serial == peer.last.serial + 1;
-  peer.has_all_reports |= hello.has_all_reports;
+  if (hello.has_all_reports) {
+    std::set<std::string> chains;
+    for (const auto& [chain, report] : hello.reports) chains.insert(chain);
+    tally_.forget(hello.node, chains);
+    peer.has_all_reports = true;
+  }
   for (auto& [chain, report] : std::exchange(hello.reports, {})) {
     tally_.record(hello.node, chain, std::move(report));
   }
@@ -99,7 +104,8 @@ void Desk::beat(const Board& settled, Turn& turn) {
   for (const NodeName& node : clerk_.board()->nodes()) {
     Peer& peer = peers_[node];
     // A point that rests on a dead replica's word may be one that no living one can scan.
-    if (turn.now - peer.heard_at > kCutOffAfter && std::exchange(peer.has_all_reports, false)) {
+    if (turn.now - peer.heard_at > kCutOffAfter) {
+      peer.has_all_reports = false;
       tally_.forget(node);
     }
     (peer.has_all_reports ? heard_in_full : others).insert(node);

@@ -60,6 +60,11 @@ void Node::report(const std::string& chain, Report report) {
   turn_soon();
 }
 
+void Node::withdraw(const std::string& chain) {
+  core_->withdraw(chain);
+  turn_soon();
+}
+
 void Node::edit(Planner planner, Callback<Result<BoardPtr>> done) {
   if (edits_.size() >= kEditsMax) return done(unavailable("too many changes are waiting"));
   edits_.push_back({std::move(planner), std::move(done)});

@@ -64,6 +64,8 @@ class Node {
   // also
   // when the board gets a `point` or `asked` that the last report omits, or a point that it lacks.
   void report(const std::string& chain, Report report);
+  // The replica has closed. Its last report must not count for a later one on this node.
+  void withdraw(const std::string& chain);
 
   // For the clerk. `done` gets a board with the edit, once every later statement will see it. After
   // `unavailable`, the edit may yet take effect.

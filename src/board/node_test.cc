@@ -1,5 +1,6 @@
 #include "board/codec.h"
 #include "board/test_office.h"
+#include "board/test_seeds.h"
 
 namespace weir::board {
 namespace {
@@ -78,6 +79,16 @@ TEST(Node, ABusyNodeGathersItsStatementsAndALoneOneNeverWaits) {
     ASSERT_TRUE(office.read(2).ok());
     EXPECT_EQ(office.scheduler.now() - began, 100us);
   }
+}
+
+TEST(Node, ASlowNetworkCausesNoMoreQuestions) {
+  TestOffice office({.write_every = 0s});
+  office.settle();
+  office.network.faults = {.delay_min = 3ms, .delay_max = 4ms};
+  size_t questions = 0;
+  count_messages<Ask>(office, questions);
+  for (int statement = 0; statement < 100; ++statement) ASSERT_TRUE(office.read(2).ok());
+  EXPECT_LT(questions, 320);
 }
 
 TEST(Node, AKeepersDeathDelaysOneStatementByMilliseconds) {
@@ -229,6 +240,29 @@ TEST(Node, OneOfThreeThatIsStoppedLetsTheOthersRestart) {
   EXPECT_TRUE(office.serves_within(3s));
 }
 
+TEST(Node, AReplicaThatIsClosedOrDeadIsNoCopy) {
+  TestOffice office({.write_every = 0s});
+  office.settle();
+  const auto copies = [&] {
+    office.scheduler.run_for(3s);
+    size_t count = 0;
+    office.node(office.clerk().value())
+        .edit(
+            [&](const Board& last, const Tally& tally) -> Result<Edit> {
+              count = tally.whole_copies(last.chains[0]);
+              return refused("only a look");
+            },
+            [](const Result<BoardPtr>&) {});
+    office.scheduler.run_for(10ms);
+    return count;
+  };
+  EXPECT_EQ(copies(), 3);
+  office.node(0).withdraw("s0");
+  EXPECT_EQ(copies(), 2);
+  office.cut_power(1);
+  EXPECT_EQ(copies(), 1);
+}
+
 TEST(Node, ADoubtedDiskIsGatedUntilANewBoardNamesIt) {
   TestOffice office({.write_every = 0s});
   office.settle();
@@ -335,7 +369,27 @@ TEST(Node, ADiskOfAnotherOfficeCountsForNothing) {
   EXPECT_EQ(office.node(0).state().strangers, Nodes{"n05"});
 }
 
-TEST(Node, DamagedMessagesStopNoNode) {
+// TLS keeps such messages out, and the board does not outlast them. But no assertion may trip.
+TEST(Node, MessagesWithWrongBitsStopNoProcess) {
+  for_each_seed(30, [](uint64_t seed) {
+    TestOffice office({.seed = seed});
+    size_t readable = 0;
+    office.network.tap = [&](std::string_view, std::string& message) {
+      if (!office.scheduler.chance(0.03)) return;
+      char& byte = message[office.scheduler.below(message.size())];
+      byte = static_cast<char>(byte ^ (1 << office.scheduler.below(8)));
+      readable += decode_envelope(message).ok() ? 1 : 0;
+    };
+    for (size_t step = 0; step < 60; ++step) {
+      office.node(step % 6).pass_barrier([](const Result<BoardPtr>&) {});
+      if (step % 7 == 0) office.restart(office.clerk().value_or(0));
+      office.scheduler.run_for(200ms);
+    }
+    EXPECT_GT(readable, 10);
+  });
+}
+
+TEST(Node, TruncatedMessagesStopNoNode) {
   TestOffice office({});
   office.settle();
   office.network.tap = [&](std::string_view, std::string& message) {

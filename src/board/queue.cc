@@ -4,6 +4,8 @@ namespace weir::board {
 namespace {
 
 constexpr Duration kGatherMax = 1ms;
+// So many share a passage for about 10 µs each. Waiting for more only makes them move in step.
+constexpr size_t kCrowdMax = 32;
 // Behind a passage that is stuck, a statement's time begins to run after at most this.
 constexpr Duration kStuckAfter = 100ms;
 
@@ -23,7 +25,7 @@ void Queue::end_groups(const Core& core, Duration now) {
     groups_.pop_front();
     {
       const std::lock_guard lock(mutex_);
-      crowd_ = group.statements.size() + arrivals_.size();
+      crowd_ = std::min(group.statements.size() + arrivals_.size(), kCrowdMax);
     }
     ended_at_ = now;
     const Result<BoardPtr> outcome =

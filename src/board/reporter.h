@@ -14,6 +14,10 @@ class Reporter {
     changed_.insert(chain);
   }
 
+  void withdraw(const std::string& chain) {
+    changed_.erase(chain);
+    sends_all_ |= reports_.erase(chain) > 0;
+  }
   void send_all_again() { sends_all_ = true; }
 
   bool has_news() const { return sends_all_ || !changed_.empty(); }

@@ -36,9 +36,9 @@ void Tally::record(const NodeName& node, const std::string& chain, Report report
   changed_.insert(chain);
 }
 
-void Tally::forget(const NodeName& node) {
+void Tally::forget(const NodeName& node, const std::set<std::string>& but) {
   for (auto& [chain, by_node] : heard_) {
-    if (by_node.erase(node) > 0) changed_.insert(chain);
+    if (!but.contains(chain) && by_node.erase(node) > 0) changed_.insert(chain);
   }
 }
 

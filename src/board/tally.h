@@ -15,8 +15,8 @@ namespace weir::board {
 class Tally {
  public:
   void record(const NodeName& node, const std::string& chain, Report report);
-  // The node is down, or has restarted.
-  void forget(const NodeName& node);
+  // The node is down or has restarted, or else has only those chains now.
+  void forget(const NodeName& node, const std::set<std::string>& but = {});
   // The chain has changed on the board, so its reports may count otherwise.
   void reconsider(const std::string& chain) { changed_.insert(chain); }
 
