@@ -31,35 +31,76 @@ std::array<uint64_t, 256> bit_matrices() {
   return matrices;
 }
 
-// ISA-L has such a loop only from release 2.31 on (journal/window-code.md has the gain).
-template <size_t Count>
-[[gnu::target("avx512f,avx512bw,gfni")]] void add_with_gfni(const char* const* sources,
-                                                            const uint8_t* factors,
-                                                            std::span<char* const> sums,
-                                                            size_t size) {
+struct Products {
+  std::span<const char* const> sources;
+  std::span<const uint8_t> factors;
+  std::span<char* const> sums;
+  size_t size = 0;
+  bool adds = true;
+};
+
+// ISA-L has such a loop only from release 2.31 on (journal/window-code.md has the gain). Four
+// vectors of `Rows` sums stay in registers while all the sources are added, and each source that is
+// loaded serves them all (journal/receiving-pipeline.md).
+template <size_t Rows>
+[[gnu::target("avx512f,avx512bw,gfni")]] void sum_with_gfni(const Products& all, size_t first_row,
+                                                            size_t from, size_t to) {
+  constexpr size_t kVectors = 4;
   static const std::array<uint64_t, 256> matrices = bit_matrices();
-  std::array<const char*, Count> from{};
-  std::copy_n(sources, Count, from.begin());
-  for (size_t strip = 0; strip < size; strip += kStripBytes) {
-    const size_t end = std::min(strip + kStripBytes, size);
-    for (size_t row = 0; row < sums.size(); ++row) {
-      __m512i by[Count];
-#pragma GCC unroll 8
-      for (size_t j = 0; j < Count; ++j)
-        by[j] = _mm512_set1_epi64(matrices[factors[row * Count + j]]);
-      char* const to = sums[row];
-      const char* const next = sums[(row + 1) % sums.size()];
-      for (size_t at = strip; at < end; at += 64) {
-        const __mmask64 inside = end - at >= 64 ? ~uint64_t{0} : (uint64_t{1} << (end - at)) - 1;
-        __builtin_prefetch(next + at, 1, 2);
-        __m512i sum = _mm512_maskz_loadu_epi8(inside, to + at);
-#pragma GCC unroll 8
-        for (size_t j = 0; j < Count; ++j) {
-          sum ^= _mm512_gf2p8affine_epi64_epi8(_mm512_maskz_loadu_epi8(inside, from[j] + at), by[j],
-                                               0);
-        }
-        _mm512_mask_storeu_epi8(to + at, inside, sum);
+  const size_t count = all.sources.size();
+  const uint8_t* const factors = &all.factors[first_row * count];
+  char* const* const sums = &all.sums[first_row];
+  const size_t next_rows = std::min(Rows, all.sums.size() - first_row - Rows);
+  for (size_t at = from; at < to; at += 64 * kVectors) {
+    __mmask64 inside[kVectors];
+    __m512i sum[Rows][kVectors];
+#pragma GCC unroll 4
+    for (size_t v = 0; v < kVectors; ++v) {
+      const size_t left = to - std::min(to, at + 64 * v);
+      inside[v] = left >= 64 ? ~uint64_t{0} : (uint64_t{1} << left) - 1;
+#pragma GCC unroll 4
+      for (size_t row = 0; row < Rows; ++row) {
+        sum[row][v] = _mm512_maskz_loadu_epi8(all.adds ? inside[v] : 0, sums[row] + at + 64 * v);
+        if (row < next_rows) __builtin_prefetch(sums[Rows + row] + at + 64 * v, 1, 2);
       }
+    }
+    for (size_t j = 0; j < count; ++j) {
+      __m512i source[kVectors];
+#pragma GCC unroll 4
+      for (size_t v = 0; v < kVectors; ++v)
+        source[v] = _mm512_maskz_loadu_epi8(inside[v], all.sources[j] + at + 64 * v);
+#pragma GCC unroll 4
+      for (size_t row = 0; row < Rows; ++row) {
+        const __m512i by = _mm512_set1_epi64(matrices[factors[row * count + j]]);
+#pragma GCC unroll 4
+        for (size_t v = 0; v < kVectors; ++v)
+          sum[row][v] ^= _mm512_gf2p8affine_epi64_epi8(source[v], by, 0);
+      }
+    }
+#pragma GCC unroll 4
+    for (size_t row = 0; row < Rows; ++row) {
+#pragma GCC unroll 4
+      for (size_t v = 0; v < kVectors; ++v)
+        _mm512_mask_storeu_epi8(sums[row] + at + 64 * v, inside[v], sum[row][v]);
+    }
+  }
+}
+
+void sum_products(const Products& all) {
+  const auto& [sources, factors, sums, size, adds] = all;
+  WEIR_CHECK(factors.size() == sources.size() * sums.size());
+  static const bool has_gfni = WEIR_HAS_AVX512() && __builtin_cpu_supports("gfni");
+  if (!has_gfni || factors.empty()) {
+    for (char* const sum : sums) std::fill_n(sum, adds ? 0 : size, '\0');
+    if (!factors.empty()) add_products_portably(sources, factors, sums, size);
+    return;
+  }
+  constexpr std::array kByRows = {sum_with_gfni<1>, sum_with_gfni<2>, sum_with_gfni<3>,
+                                  sum_with_gfni<4>};
+  for (size_t strip = 0; strip < size; strip += kStripBytes) {
+    for (size_t row = 0; row < sums.size(); row += kByRows.size()) {
+      const size_t rows = std::min(kByRows.size(), sums.size() - row);
+      kByRows[rows - 1](all, row, strip, std::min(strip + kStripBytes, size));
     }
   }
 }
@@ -68,14 +109,12 @@ template <size_t Count>
 
 void add_products(std::span<const char* const> sources, std::span<const uint8_t> factors,
                   std::span<char* const> sums, size_t size) {
-  WEIR_CHECK(sources.size() <= kSourcesAtOnce && factors.size() == sources.size() * sums.size());
-  if (factors.empty()) return;
-  static const bool has_gfni = WEIR_HAS_AVX512() && __builtin_cpu_supports("gfni");
-  if (!has_gfni) return add_products_portably(sources, factors, sums, size);
-  constexpr std::array kByCount = {add_with_gfni<1>, add_with_gfni<2>, add_with_gfni<3>,
-                                   add_with_gfni<4>, add_with_gfni<5>, add_with_gfni<6>,
-                                   add_with_gfni<7>, add_with_gfni<8>};
-  kByCount[sources.size() - 1](sources.data(), factors.data(), sums, size);
+  sum_products({sources, factors, sums, size, true});
+}
+
+void set_products(std::span<const char* const> sources, std::span<const uint8_t> factors,
+                  std::span<char* const> sums, size_t size) {
+  sum_products({sources, factors, sums, size, false});
 }
 
 // ISA-L takes its inputs as mutable, but only reads them.
@@ -93,6 +132,8 @@ void add_products_portably(std::span<const char* const> sources, std::span<const
     }
   }
 }
+
+uint8_t product_of(uint8_t one, uint8_t other) { return gf_mul(one, other); }
 
 uint8_t inverse_of(uint8_t factor) { return gf_inv(factor); }
 

@@ -24,8 +24,8 @@ TEST(Galois, BothWaysAgreeWithLongMultiplicationAtAnySize) {
     std::ranges::generate(bytes, std::ref(random));
     return bytes;
   };
-  for (const size_t size : {1, 15, 63, 64, 65, 100, 4096, 4097, 9001}) {
-    for (size_t count = 1; count <= kSourcesAtOnce; ++count) {
+  for (const size_t size : {1, 15, 63, 64, 65, 100, 255, 257, 4096, 4097, 9001}) {
+    for (size_t count = 1; count <= 40; count += count < 9 ? 1 : 15) {
       const size_t rows = 1 + random() % 9;
       const std::string data = noise(count * size);
       const std::string before = noise(rows * size);
@@ -36,13 +36,14 @@ TEST(Galois, BothWaysAgreeWithLongMultiplicationAtAnySize) {
         for (size_t j = 0; j < count; ++j)
           expected[at] ^= times(factors[at / size * count + j], data[j * size + at % size]);
       }
-      for (const auto add : {add_products, add_products_portably}) {
+      for (const auto add : {add_products, add_products_portably, set_products}) {
         std::string all = before;
         std::vector<const char*> sources(count);
         std::vector<char*> sums(rows);
         for (size_t j = 0; j < count; ++j) sources[j] = &data[j * size];
         for (size_t i = 0; i < rows; ++i) sums[i] = &all[i * size];
         add(sources, factors, sums, size);
+        for (size_t at = 0; add == set_products && at < all.size(); ++at) all[at] ^= before[at];
         ASSERT_EQ(all, expected) << size << " bytes of " << count;
       }
     }
