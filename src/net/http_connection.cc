@@ -9,6 +9,7 @@
 #include <limits>
 #include <optional>
 
+#include "base/buffer_pool.h"
 #include "base/log.h"
 #include "net/upgrade.h"
 
@@ -65,17 +66,18 @@ struct HttpConnection::State {
 
   // Straight from the socket into the body, since most bytes that a node receives come this way.
   Result<std::string> read_sized_body(size_t size) {
-    std::string body;
-    body.reserve(size);
-    body.resize(std::min(size, unparsed.size()));
+    std::string body = take_buffer(size);
+    size_t step_end = std::min(size, unparsed.size());
+    body.resize(std::max(body.size(), step_end));
     size_t done = boost::asio::buffer_copy(boost::asio::buffer(body), unparsed.data());
     unparsed.consume(done);
     while (done < size) {
-      if (done == body.size()) {
+      if (done == step_end) {
         if (size - done >= 2 * kSizedStepBytes) socket.gather(kSizedStepBytes, kGatherPatience);
-        body.resize(std::min(size, done + kSizedStepBytes));
+        step_end = std::min(size, done + kSizedStepBytes);
+        body.resize(std::max(body.size(), step_end));
       }
-      WEIR_ASSIGN(const size_t got, socket.read_some(body.data() + done, body.size() - done));
+      WEIR_ASSIGN(const size_t got, socket.read_some(body.data() + done, step_end - done));
       done += got;
     }
     return body;

@@ -3,6 +3,7 @@
 #include <boost/json/object.hpp>
 
 #include "base/await.h"
+#include "base/buffer_pool.h"
 
 namespace weir::gateway {
 namespace {
@@ -29,7 +30,9 @@ HttpResponse response_to(const Result<Receipt>& receipt) {
 
 Result<Receipt> upload(Runtime& runtime, const TakeFile& take, std::string file, Duration took,
                        std::string uploader) {
-  Offer offer{.file = share(std::move(file)), .upload_took = took, .uploader = std::move(uploader)};
+  Offer offer{.file = share_and_reuse(std::move(file)),
+              .upload_took = took,
+              .uploader = std::move(uploader)};
   return await<Result<Receipt>, &Runtime::dispatch>(
       runtime, kUploadTimeout, [take, offer = std::move(offer)](auto reply) mutable {
         offer.accepted = std::move(reply);
