@@ -13,7 +13,6 @@
 namespace weir {
 namespace {
 
-constexpr size_t kThreads = 8;
 constexpr int kFilesInAWindow = 1100;  // as on a full gigabit
 constexpr double kBurst = 5;
 constexpr double kMemoryShare = 0.15;  // of the window, as link.memory is of 10 GB
@@ -31,7 +30,7 @@ struct Trial {
 Status run(const Trial& trial, double mix_share) {
   FileSystem& fs = posix_file_system();
   FolderShelf shelf(fs, trial.scratch + "/shelf");
-  WindowSolver solver(fs, shelf, trial.scratch, UINT64_MAX / 2, kThreads);
+  WindowSolver solver(fs, shelf, trial.scratch, UINT64_MAX / 2);
   WEIR_TRY(shelf.recover());
   WEIR_TRY(solver.recover());
   double lost = 0;

@@ -50,7 +50,7 @@ std::vector<SpanProof> proofs_in(const Upload& upload, SpanKind kind) {
 }  // namespace
 
 Chain::Chain(Environment environment, std::string source, const EngineOptions& options,
-             const std::vector<Destination>& offices)
+             const std::vector<Destination>& offices, std::shared_ptr<SolverCrew> crew)
     : runtime_(environment.runtime),
       fs_(environment.fs),
       source_(std::move(source)),
@@ -62,10 +62,10 @@ Chain::Chain(Environment environment, std::string source, const EngineOptions& o
                                for (Courier& courier : couriers_) courier.hurry(span);
                              },
                          .unshelve = [this](const SpanId& span) { solver_.unshelve(span); }})),
-      solver_(environment, source_,
-              {options.folder + "/" + source_ + "/solver", options.spool_bytes_max,
-               options.solver_threads},
-              cache_.sealed.shelf(), [this] { cache_.sealed.look(); }),
+      solver_(
+          environment, source_,
+          {options.folder + "/" + source_ + "/solver", options.spool_bytes_max, std::move(crew)},
+          cache_.sealed.shelf(), [this] { cache_.sealed.look(); }),
       fetcher_(environment, source_, options.folder + "/" + source_ + "/fetched", solver_),
       started_at_(runtime_.now()),
       ticks_(checksum(source_) % kTicksPerSecond) {
@@ -413,13 +413,16 @@ void Chain::tidy() {
   save_resent();
   const DemandPtr wants = demand();
   // Until a file has come, nothing says what the plant will send again.
-  solver_.tidy(solved_at_ ? wants : std::make_shared<Demand>(Demand{.stored = wants->stored}));
+  const bool saves =
+      has_gap() && solving().solver.partial_bytes + solving().solver.unsolved_bytes > 0;
+  solver_.tidy(solved_at_ ? wants : std::make_shared<Demand>(Demand{.stored = wants->stored}),
+               saves);
   if (solved_at_)
     cache_.sealed.retain_proofs([&](const SpanId& span) { return wants->needs(span); });
   cache_.sealed.write_waiting_proofs();
   // In an office node, the replicas sync what they take within a moment.
   cache_.sealed.sync(
-      [&](const SpanId& span) { return !options_.is_in_office() || !is_delivered(span); });
+      [&](const SpanId& span) { return !options_.is_in_office() || !is_delivered(span); }, saves);
   std::erase_if(live_proofs_, [&](const auto& proof) {
     return is_delivered(proof.first) || cache_.live.spans().contains(proof.first);
   });

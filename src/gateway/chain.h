@@ -29,7 +29,7 @@ struct EngineOptions {
 class Chain {
  public:
   Chain(Environment environment, std::string source, const EngineOptions& options,
-        const std::vector<Destination>& offices);
+        const std::vector<Destination>& offices, std::shared_ptr<SolverCrew> crew);
 
   // Passes on the file's head, and the live spans that the `chosen` packets complete.
   void take_live(const UploadPtr& upload, PacketFilter chosen, Task done);

@@ -1,9 +1,15 @@
-// Runs one chain's solver on a lane of its own, so that no sealed byte touches the loop.
+// Runs one chain's solver, so that no sealed byte touches the loop. One lane checks and writes the
+// packets as they come, and is never held up by solving. It hands the solver's jobs to a second
+// lane, and to a few of the node's crew if they are free.
 #pragma once
+
+#include <deque>
 
 #include "base/environment.h"
 #include "gateway/upload.h"
-#include "link/receive/window_solver.h"
+#include "link/receive/leftovers.h"
+#include "link/receive/shelf.h"
+#include "link/receive/solver_stats.h"
 #include "store/common/runs.h"
 
 namespace weir::gateway {
@@ -26,15 +32,17 @@ struct Demand {
 };
 using DemandPtr = std::shared_ptr<const Demand>;
 
-// How many threads a solver should use on the real machine.
+// How many threads a node should have for solving on the real machine.
 size_t solver_threads_here();
+
+class SolverCrew;
 
 class ChainSolver {
  public:
   struct Options {
     std::string folder;
     uint64_t bytes_max = 0;
-    size_t threads = 1;
+    std::shared_ptr<SolverCrew> crew;  // may be null
   };
   struct Stats {
     SolverStats solver;
@@ -50,7 +58,8 @@ class ChainSolver {
   ChainSolver(Environment environment, const std::string& source, Options options,
               std::shared_ptr<FolderShelf> shelf, std::function<void()> changed);
 
-  // Takes the file's sealed packets. An error says why one that is wanted was not kept.
+  // Takes the file's sealed packets. Once `done` runs, a restart would lose none of them. An error
+  // says why one that is wanted was not kept.
   void take(const UploadPtr& upload, DemandPtr demand, Callback<Status> done);
   // The same for packets that have been verified.
   void take(std::vector<Packet> packets, Callback<Status> done);
@@ -63,25 +72,28 @@ class ChainSolver {
     send_more(std::make_shared<std::optional<Leftovers>>(), std::move(send), std::move(done));
   }
   void unshelve(const SpanId& span);
-  // Once a second.
-  void tidy(DemandPtr demand);
+  // Once a second. If it `saves`, what it has written is synced in the background.
+  void tidy(DemandPtr demand, bool saves = false);
 
   const Stats& stats() const { return stats_; }
 
  private:
   struct Worker;
+  struct News;
 
+  void take_now(const UploadPtr& upload, DemandPtr demand, Callback<Status> done);
+  void hear(News news);
   void run(absl::AnyInvocable<Status(Worker&)> work, Callback<Status> done);
   void send_more(const std::shared_ptr<std::optional<Leftovers>>& rest, Send send,
                  Callback<Status> done);
 
   Runtime& runtime_;
-  Lane lane_;
   std::shared_ptr<const FolderShelf> shelf_;
   std::shared_ptr<Worker> worker_;  // used on the lane alone
   std::function<void()> changed_;
   Stats stats_;
-  bool solving_more_ = false;
+  // Patient files go to the lane one at a time, so that a diode waits for one of them at most.
+  std::deque<Task> pile_;
   bool tidying_ = false;
 };
 

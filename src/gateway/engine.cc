@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/name.h"
+#include "gateway/solver_crew.h"
 
 namespace weir::gateway {
 namespace {
@@ -12,14 +13,16 @@ constexpr Duration kDiskEvery = 1s;
 constexpr Duration kDroppedShownFor = 1min;
 // A full cache drops one span at a time, and a plant seals about once a minute.
 constexpr Duration kOverflowShownFor = 10min;
-// Of files that have been accepted, and that a solver has yet to take. Beyond it, a file is
-// accepted only after that.
-constexpr uint64_t kUnsolvedBytesMax = 256 << 20;
+// Of files that wait in memory for the disk. Beyond it, none is accepted before its turn.
+constexpr uint64_t kWaitingBytesMax = 256 << 20;
 
 }  // namespace
 
 Engine::Engine(Environment environment, EngineOptions options, std::vector<Destination> offices)
-    : environment_(environment), options_(std::move(options)), offices_(std::move(offices)) {}
+    : environment_(environment),
+      options_(std::move(options)),
+      offices_(std::move(offices)),
+      crew_(std::make_shared<SolverCrew>(options_.solver_threads - 1)) {}
 
 void Engine::start() {
   environment_.runtime.offload(
@@ -38,7 +41,7 @@ void Engine::start() {
 }
 
 Chain& Engine::chain(const std::string& source) {
-  return chains_.try_emplace(source, environment_, source, options_, offices_).first->second;
+  return chains_.try_emplace(source, environment_, source, options_, offices_, crew_).first->second;
 }
 
 void Engine::take(const UploadPtr& upload, Callback<Status> done) {
@@ -46,10 +49,12 @@ void Engine::take(const UploadPtr& upload, Callback<Status> done) {
   if (upload->patient()) return take_patiently(own, upload, std::move(done));
   const auto all = [](const PacketLabel&) { return true; };
   own.take_live(upload, all, [this, &own, upload, done = std::move(done)]() mutable {
-    unsolved_bytes_ += upload->size;
-    if (unsolved_bytes_ <= kUnsolvedBytesMax) upload->accept_early(upload);
-    own.take_sealed(upload, [this, upload, done = std::move(done)](const Status&) mutable {
-      unsolved_bytes_ -= upload->size;
+    StallWatch& watch = watches_.try_emplace(own.source(), environment_.runtime).first->second;
+    waiting_bytes_ += upload->size;
+    watch.add(upload, waiting_bytes_ <= kWaitingBytesMax);
+    own.take_sealed(upload, [this, &watch, upload, done = std::move(done)](const Status&) mutable {
+      waiting_bytes_ -= upload->size;
+      watch.remove(upload);
       done(ok());
     });
   });
@@ -93,6 +98,7 @@ void Engine::tick() {
 void Engine::look_at_disk() {
   const auto again = [this] { environment_.runtime.after(kDiskEvery, [this] { look_at_disk(); }); };
   if (chains_.empty()) return again();
+  crew_->tidy();
   environment_.runtime.offload(
       "cache-room", [&fs = environment_.fs, folder = options_.folder] { return fs.space(folder); },
       [this, again](const Result<DiskSpace>& disk) {

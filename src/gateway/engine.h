@@ -5,6 +5,7 @@
 
 #include "base/metrics.h"
 #include "gateway/cache_room.h"
+#include "gateway/stall_watch.h"
 
 namespace weir::gateway {
 
@@ -15,8 +16,8 @@ class Engine {
   // Opens the chains that an earlier process has left.
   void start();
 
-  // The file's head must have been verified. It is accepted as soon as the next may come, and
-  // `done` runs once it is no longer needed. Only a patient file can fail, with `unavailable`.
+  // The file's head must have been verified. `done` runs once its packets are written, and it is
+  // accepted sooner only if the disk stalls. Only a patient file can fail, with `unavailable`.
   void take(const UploadPtr& upload, Callback<Status> done);
   // Has the offices count a file that was taken as lost.
   void note_damaged(const UploadPtr& upload);
@@ -48,10 +49,12 @@ class Engine {
   Environment environment_;
   EngineOptions options_;
   std::vector<Destination> offices_;
+  std::shared_ptr<SolverCrew> crew_;
   Chains chains_;
+  std::map<std::string, StallWatch> watches_;  // by source
   bool has_listed_ = false;
   DiskSpace disk_;
-  uint64_t unsolved_bytes_ = 0;           // of files that have been accepted
+  uint64_t waiting_bytes_ = 0;            // of files whose packets are yet to be written
   Loss dropped_;                          // packets
   std::map<std::string, Loss> overflow_;  // spans, by the office that lacked them
 };

@@ -29,6 +29,15 @@ class PartsFile final : public File {
   FileParts parts_;
 };
 
+template <class... Use>
+Unpacked unpack_left(const Upload& upload, const PacketFilter& wanted, Use... use) {
+  const auto chosen = [&](const PacketLabel& label) {
+    return upload.is_left_here(label) && wanted(label);
+  };
+  return std::visit([&](const auto& file) { return unpack(upload.head, *file, chosen, use...); },
+                    upload.offer.file);
+}
+
 }  // namespace
 
 bool Upload::is_small() const {
@@ -37,12 +46,10 @@ bool Upload::is_small() const {
   return !patient() && bytes != nullptr && (*bytes)->size() <= kBytesMax;
 }
 
-Unpacked Upload::unpack(const PacketFilter& wanted) const {
-  const auto chosen = [&](const PacketLabel& label) {
-    return is_left_here(label) && wanted(label);
-  };
-  return std::visit([&](const auto& file) { return weir::unpack(head, *file, chosen); },
-                    offer.file);
+Unpacked Upload::unpack(const PacketFilter& wanted) const { return unpack_left(*this, wanted); }
+
+Unpacked Upload::unpack(const PacketFilter& wanted, PacketUse use) const {
+  return unpack_left(*this, wanted, use);
 }
 
 void Upload::note_faults(const Unpacked& unpacked) {

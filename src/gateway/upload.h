@@ -85,6 +85,7 @@ struct Upload {
 
   // Blocks.
   Unpacked unpack(const PacketFilter& wanted) const;
+  Unpacked unpack(const PacketFilter& wanted, PacketUse use) const;
   void note_faults(const Unpacked& unpacked);
 
   Result<Receipt> receipt() const;

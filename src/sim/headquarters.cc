@@ -43,6 +43,7 @@ Headquarters::Headquarters(Run& run, const std::vector<std::string>& sources, bo
   }
   office::OfficeOptions options{.data_folder = "/data",
                                 .seed = office::seed_directory(peers, enrolled)};
+  options.solver_threads = 3;
   options.chain.store.scrub_period = kScrubPeriod;
   if (run.story.with.contains("rollups")) options.chain.store.rollup_seals = 1;
   if (run.chooses("little memory", 0.2)) options.chain.store.held_live_bytes_max = 1000;
@@ -351,7 +352,10 @@ void Headquarters::slow_solvers(Duration length_max) {
   run_.mark("office too slow for a turn");
   for (const auto& node : nodes_) {
     for (const auto& [source, target] : targets_) {
-      node->machine.block({"solve-" + source, Priority::bulk}, run_.between(0s, length_max));
+      for (const Lane& lane : {Lane("solve-" + source, Priority::bulk), Lane("intake-" + source),
+                               Lane("solve-help-0", Priority::bulk)}) {
+        node->machine.block(lane, run_.between(0s, length_max));
+      }
     }
   }
 }

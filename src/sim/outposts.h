@@ -45,7 +45,7 @@ class Outposts {
   Run& run_;
   const std::vector<std::unique_ptr<OfficeNode>>& office_;
   fake::Network network_;
-  gateway::GatewayOptions options_{.data_folder = "/data"};
+  gateway::GatewayOptions options_{.data_folder = "/data", .solver_threads = 3};
   std::list<Outpost> outposts_;
   bool rotten_ = false;
 };

@@ -5,6 +5,7 @@
 #include "base/framing.h"
 #include "base/log.h"
 #include "base/tagged.h"
+#include "gateway/cache/unsynced_file.h"
 
 namespace weir::gateway {
 namespace {
@@ -33,17 +34,6 @@ Status write_anew(FileSystem& fs, const std::string& span, const std::string& pr
   const std::string draft = folder_of(proof) + "/draft";
   WEIR_TRY(publish_file(fs, draft, *bytes));
   return fs.rename(draft, span);
-}
-
-Status write_unsynced(FileSystem& fs, const std::string& path, std::string_view bytes) {
-  auto file = fs.open(path, OpenMode::replace);
-  if (absl::IsNotFound(file.status())) {
-    WEIR_TRY(fs.make_folder(folder_of(path)));
-    file = fs.open(path, OpenMode::replace);
-  }
-  const Status written = file.ok() ? (*file)->write(0, bytes) : file.status();
-  if (!written.ok()) fs.remove(path).IgnoreError();
-  return written;
 }
 
 }  // namespace
@@ -123,6 +113,7 @@ void SealedCache::list_proof(const SpanId& span, const ProofName& name) {
   entry.origin = name.origin;
   entry.log_time = name.log_time;
   entry.has_proof = true;
+  entry.is_proof_synced = false;
   changed(span);
 }
 
@@ -259,14 +250,18 @@ void SealedCache::check_if_torn(const SpanId& span) {
   });
 }
 
-void SealedCache::sync(SpanFilter chosen) {
+void SealedCache::sync(SpanFilter chosen, bool with_unsolved) {
   if (syncing_) return;
   std::vector<std::tuple<SpanId, std::string, bool>> proofs;
   for (const SpanId& span : unsynced_) {
     if (chosen(span))
       proofs.emplace_back(span, proof_path(span), spans_.at(span).has_failed_a_sync);
   }
-  if (proofs.empty()) return;
+  std::map<SpanId, std::string> early;
+  for (auto next = unsolved_.begin(); with_unsolved && next != unsolved_.end(); ++next) {
+    if (!std::exchange(spans_.at(*next).is_proof_synced, true)) early[*next] = proof_path(*next);
+  }
+  if (proofs.empty() && early.empty()) return;
   syncing_ = true;
   struct Outcome {
     std::vector<SpanId> synced;
@@ -275,7 +270,8 @@ void SealedCache::sync(SpanFilter chosen) {
   };
   environment_.runtime.offload(
       Lane(lane_.name + "-sync", Priority::bulk),
-      [&fs = environment_.fs, shelf = shelf_, folder = folder_, proofs = std::move(proofs)] {
+      [&fs = environment_.fs, shelf = shelf_, folder = folder_, proofs = std::move(proofs),
+       early = std::move(early)] {
         Outcome outcome;
         bool can_write = true;
         for (const auto& [span, proof, has_failed] : proofs) {
@@ -286,6 +282,9 @@ void SealedCache::sync(SpanFilter chosen) {
           if (absl::IsDataLoss(synced)) outcome.damaged.push_back(span);
           (synced.ok() ? outcome.synced : outcome.failed).push_back(span);
           can_write = synced.ok();
+        }
+        for (const auto& [span, proof] : early) {
+          if (!sync_file(fs, proof).ok()) outcome.failed.push_back(span);
         }
         if (!fs.sync_folder(folder + "/spans").ok() || !fs.sync_folder(folder + "/proofs").ok()) {
           outcome.synced.clear();

@@ -21,6 +21,7 @@ class SealedCache {
     bool is_whole = false;
     bool is_synced = false;
     bool has_failed_a_sync = false;
+    bool is_proof_synced = false;  // or that has been tried, while its span was unsolved
     bool is_writing = false;
     bool may_be_torn = false;  // an earlier process wrote it, and may not have synced it
     uint8_t failed_reads = 0;  // of it or its proof, since it was last found sound
@@ -63,7 +64,8 @@ class SealedCache {
   bool is_unreadable(const SpanId& span) const;
 
   // Syncs the chosen ones of those that are ready. One whose sync has failed is written anew.
-  void sync(SpanFilter chosen);
+  // `with_unsolved` adds the proofs that have no span yet.
+  void sync(SpanFilter chosen, bool with_unsolved);
   // The boundaries at which the live spans of this one end.
   void read_ends(const SpanId& span, Callback<std::set<Landmark>> done);
 

@@ -1,6 +1,7 @@
 #include "gateway/reception/early_answers.h"
 
 #include "base/hash.h"
+#include "gateway/cache/unsynced_file.h"
 
 namespace weir::gateway {
 namespace {
@@ -38,11 +39,7 @@ void EarlyAnswers::keep(const UploadPtr& upload) {
   runtime.offload(
       kLane,
       [&fs = environment_.fs, path, bytes = std::get<SharedBytes>(upload->offer.file)]() -> Status {
-        WEIR_TRY(fs.make_folder(folder_of(path)));
-        WEIR_ASSIGN(const auto file, fs.open(path, OpenMode::replace));
-        const Status written = file->write(0, *bytes);
-        if (!written.ok()) fs.remove(path).IgnoreError();
-        return written;
+        return write_unsynced(fs, path, *bytes);
       },
       // Where the disk is full, the solver raises the alarm.
       [this, accept, since = writing_since_.insert(runtime.now())](const Status&) {

@@ -1,4 +1,4 @@
-// Answers a diode whose upload still waits for a busy solver, or for another node. The diode never
+// Answers a diode whose upload waits for another node, or for a disk that stalls. The diode never
 // sends an answered file again, so the file is first written to its chain's folder of deferred
 // uploads, where the next process would find it. It is removed once its packets have been taken.
 #pragma once

@@ -175,9 +175,10 @@ bool list_packets(std::string_view start, FileHead& head) {
          reject(head, Rejection::corrupt, "it claims {} bytes", head.file_bytes);
 }
 
-// `read(offset, size)` gives a Result<std::string>.
+// `read(offset, size)` gives a Result<std::string_view>.
 template <class Read>
-Unpacked unpack_with(const FileHead& head, uint64_t size, const PacketFilter& wanted, Read read) {
+Unpacked unpack_with(const FileHead& head, uint64_t size, const PacketFilter& wanted, PacketUse use,
+                     Read read) {
   Unpacked unpacked;
   if (size < head.file_bytes) unpacked.damage = Rejection::truncated;
   const auto hash = [&](std::string_view bytes) {
@@ -188,15 +189,25 @@ Unpacked unpack_with(const FileHead& head, uint64_t size, const PacketFilter& wa
     end += label.size_bytes();
     if (end > size) break;
     if (!wanted(label)) continue;
-    Result<std::string> bytes = read(end - label.size_bytes(), label.size_bytes());
+    const Result<std::string_view> bytes = read(end - label.size_bytes(), label.size_bytes());
     if (bytes.ok() && hash(*bytes) == label.hash) {
-      unpacked.packets.push_back({label, share(*std::move(bytes))});
+      use(label, *bytes);
     } else if (!bytes.ok() && !absl::IsDataLoss(bytes.status())) {
       unpacked.unread = bytes.status();
     } else if (!unpacked.damage) {
       unpacked.damage = Rejection::corrupt;
     }
   }
+  return unpacked;
+}
+
+template <class Bytes>
+Unpacked unpack_copies(const FileHead& head, const Bytes& file, const PacketFilter& wanted) {
+  std::vector<Packet> packets;
+  Unpacked unpacked = unpack(head, file, wanted, [&](const auto& label, std::string_view bytes) {
+    packets.push_back({label, share(std::string(bytes))});
+  });
+  unpacked.packets = std::move(packets);
   return unpacked;
 }
 
@@ -270,16 +281,30 @@ FileHead read_head_unverified(std::string_view start) {
 }
 
 Unpacked unpack(const FileHead& head, std::string_view file, const PacketFilter& wanted) {
-  return unpack_with(head, file.size(), wanted, [&](uint64_t offset, size_t size) {
-    return Result<std::string>(std::string(file.substr(offset, size)));
-  });
+  return unpack_copies(head, file, wanted);
 }
 
 Unpacked unpack(const FileHead& head, const File& file, const PacketFilter& wanted) {
+  return unpack_copies(head, file, wanted);
+}
+
+Unpacked unpack(const FileHead& head, std::string_view file, const PacketFilter& wanted,
+                PacketUse use) {
+  return unpack_with(head, file.size(), wanted, use, [&](uint64_t offset, size_t size) {
+    return Result<std::string_view>(file.substr(offset, size));
+  });
+}
+
+Unpacked unpack(const FileHead& head, const File& file, const PacketFilter& wanted, PacketUse use) {
   const Result<uint64_t> file_bytes = file.size();
   if (!file_bytes.ok()) return {.unread = file_bytes.status()};
-  return unpack_with(head, *file_bytes, wanted,
-                     [&](uint64_t offset, size_t size) { return file.read(offset, size); });
+  std::string buffer;
+  const auto read = [&](uint64_t offset, size_t size) -> Result<std::string_view> {
+    buffer.resize(std::max(buffer.size(), size));
+    WEIR_TRY(file.read_into(offset, buffer.data(), size));
+    return std::string_view(buffer.data(), size);
+  };
+  return unpack_with(head, *file_bytes, wanted, use, read);
 }
 
 std::string write_head(const std::string& source, const Manifest& manifest,

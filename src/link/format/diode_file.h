@@ -7,6 +7,8 @@
 //     Unpacked unpacked = unpack(head, bytes, wanted);
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <map>
 #include <optional>
@@ -84,6 +86,12 @@ struct Unpacked {
 // Unwanted packets are neither read nor hashed. `head` must have no rejection.
 Unpacked unpack(const FileHead& head, std::string_view file, const PacketFilter& wanted);
 Unpacked unpack(const FileHead& head, const File& file, const PacketFilter& wanted);
+// The same, but each packet goes to `use`, before `wanted` is asked about the next. Its bytes are
+// not copied, and last only for that call.
+using PacketUse = absl::FunctionRef<void(const PacketLabel&, std::string_view)>;
+Unpacked unpack(const FileHead& head, std::string_view file, const PacketFilter& wanted,
+                PacketUse use);
+Unpacked unpack(const FileHead& head, const File& file, const PacketFilter& wanted, PacketUse use);
 
 // The head and contents of a new file, signed with each of `keys`. The packets' bytes follow, in
 // order. It has a proof for each packet that is a whole span, and for each of `digests`.

@@ -114,6 +114,35 @@ void peel_strip(ByteRange strip, const std::vector<Equation>& equations, const S
   }
 }
 
+// A column, cut from top to bottom wherever a gap or an equation's extent ends inside it.
+struct Strips {
+  std::vector<ByteRange> all;
+  LayerRange layers;  // that any equation reaches
+};
+
+Strips strips_of(const StreamColumn& column, const std::vector<Equation>& equations,
+                 const StreamMap& map) {
+  std::set<uint64_t> edges = {column.width};
+  const auto note_edges = [&](ByteRange bytes) {
+    for (const uint64_t offset : {bytes.from, bytes.to}) {
+      const uint64_t inside = offset % column.layer_bytes - column.start;
+      if (inside > 0 && inside < column.width) edges.insert(inside);
+    }
+  };
+  ByteRange reached{UINT64_MAX, 0};
+  for (const Equation& equation : equations) {
+    const ByteRange& extent = equation.mix->extent;
+    reached = {std::min(reached.from, extent.from), std::max(reached.to, extent.to)};
+    note_edges(extent);
+  }
+  std::ranges::for_each(map.known.gaps_in(reached), note_edges);
+  Strips strips{.layers = column.layers_in(reached)};
+  for (uint64_t from = 0; const uint64_t to : edges) {
+    strips.all.push_back({std::exchange(from, to), to});
+  }
+  return strips;
+}
+
 }  // namespace
 
 uint8_t Equation::factor_at(uint64_t offset) const {
@@ -142,32 +171,27 @@ size_t unknown_layers(const Slice& thin, const ByteSet& known) {
 
 std::vector<Solution> solutions_of(const StreamColumn& column,
                                    const std::vector<Equation>& equations, const StreamMap& map) {
-  std::set<uint64_t> edges = {column.width};
-  const auto note_edges = [&](ByteRange bytes) {
-    for (const uint64_t offset : {bytes.from, bytes.to}) {
-      const uint64_t inside = offset % column.layer_bytes - column.start;
-      if (inside > 0 && inside < column.width) edges.insert(inside);
-    }
-  };
-  ByteRange all{UINT64_MAX, 0};
-  for (const Equation& equation : equations) {
-    const ByteRange& extent = equation.mix->extent;
-    all = {std::min(all.from, extent.from), std::max(all.to, extent.to)};
-    note_edges(extent);
-  }
-  std::ranges::for_each(map.known.gaps_in(all), note_edges);
-
+  const Strips strips = strips_of(column, equations, map);
   std::vector<Solution> solutions;
-  for (uint64_t from = 0; const uint64_t to : edges) {
-    peel_strip({std::exchange(from, to), to}, equations, map, solutions);
-  }
+  for (const ByteRange& strip : strips.all) peel_strip(strip, equations, map, solutions);
   if (!solutions.empty()) return solutions;
-  for (uint64_t from = 0; const uint64_t to : edges) {
-    const ByteRange strip{std::exchange(from, to), to};
-    Solution solution = solve_strip(column, strip, column.layers_in(all), equations, map);
+  for (const ByteRange& strip : strips.all) {
+    Solution solution = solve_strip(column, strip, strips.layers, equations, map);
     if (!solution.found.empty()) solutions.push_back(std::move(solution));
   }
   return solutions;
+}
+
+ByteSet all_given_by(const StreamColumn& column, const std::vector<Equation>& equations,
+                     const StreamMap& map) {
+  const Strips strips = strips_of(column, equations, map);
+  ByteSet given;
+  for (const ByteRange& strip : strips.all) {
+    for (const uint64_t offset : solve_strip(column, strip, strips.layers, equations, map).found) {
+      given.add({offset, offset + strip.size()});
+    }
+  }
+  return given;
 }
 
 }  // namespace weir

@@ -51,5 +51,9 @@ size_t unknown_layers(const Slice& thin, const ByteSet& known);
 // All that the `equations` of `column` give. Their layers may be longer than its own.
 std::vector<Solution> solutions_of(const StreamColumn& column,
                                    const std::vector<Equation>& equations, const StreamMap& map);
+// The unknown bytes that they will have given once all those solutions, and the ones that follow
+// from them, have been carried out.
+ByteSet all_given_by(const StreamColumn& column, const std::vector<Equation>& equations,
+                     const StreamMap& map);
 
 }  // namespace weir

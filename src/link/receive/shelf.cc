@@ -34,7 +34,7 @@ std::optional<SpanId> span_named(std::string_view name) {
 Status FolderShelf::recover() {
   WEIR_TRY(fs_.make_folder(folder_));
   WEIR_TRY(fs_.list(folder_).status());
-  for (const SpanId& span : spans()) note(span, true, true);
+  for (const SpanId& span : spans()) note(span, Entry{.is_inherited = true});
   return ok();
 }
 
@@ -60,29 +60,36 @@ std::optional<std::string> FolderShelf::path_of(const SpanId& span) const {
   return path_for(span);
 }
 
-Status FolderShelf::keep(const SpanId& span, const std::string& finished_file) {
+std::optional<Digest> FolderShelf::digest_of(const SpanId& span) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = keys_.find(key_of(span));
+  return found == keys_.end() ? std::nullopt : found->second.digest;
+}
+
+Status FolderShelf::keep(const SpanId& span, const std::string& finished_file,
+                         std::optional<Digest> digest) {
   // The one that is here may have been synced.
   if (has(span)) return fs_.remove(finished_file);
   WEIR_TRY(fs_.rename(finished_file, path_for(span)));
-  note(span, true);
+  note(span, Entry{.digest = digest});
   return ok();
 }
 
 void FolderShelf::remove(const SpanId& span) {
   fs_.remove(path_for(span)).IgnoreError();  // the next start finds it
-  note(span, false);
+  note(span, std::nullopt);
 }
 
 bool FolderShelf::take_inherited(const SpanId& span) {
   const std::lock_guard lock(mutex_);
   const auto found = keys_.find(key_of(span));
-  return found != keys_.end() && std::exchange(found->second, false);
+  return found != keys_.end() && std::exchange(found->second.is_inherited, false);
 }
 
-void FolderShelf::note(const SpanId& span, bool is_here, bool is_inherited) {
+void FolderShelf::note(const SpanId& span, std::optional<Entry> entry) {
   const std::lock_guard lock(mutex_);
   const uint64_t key = key_of(span);
-  const bool changed = is_here ? keys_.emplace(key, is_inherited).second : keys_.erase(key) > 0;
+  const bool changed = entry ? keys_.emplace(key, *entry).second : keys_.erase(key) > 0;
   if (changed) changes_.push_back(span);
 }
 

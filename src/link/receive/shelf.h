@@ -13,35 +13,27 @@ namespace weir {
 
 using SpanFilter = absl::FunctionRef<bool(const SpanId&)>;
 
-class SpanShelf {
- public:
-  virtual ~SpanShelf() = default;
-
-  // Neither touches the disk.
-  virtual bool has(const SpanId& span) const { return path_of(span).has_value(); }
-  virtual std::optional<std::string> path_of(const SpanId& span) const = 0;
-  // Takes the file over by renaming it. It has passed its checksums, and need not be synced.
-  virtual Status keep(const SpanId& span, const std::string& finished_file) = 0;
-  // Its file cannot be read, or is damaged. The shelf no longer has it.
-  virtual void doubt(const SpanId& span) = 0;
-  // True once for each span that an earlier process left, since a power cut may have torn it.
-  virtual bool take_inherited(const SpanId& span) = 0;
-};
-
 // One file for each span, in a folder of its own. Thread-safe.
-class FolderShelf final : public SpanShelf {
+class FolderShelf {
  public:
   FolderShelf(FileSystem& fs, std::string folder) : fs_(fs), folder_(std::move(folder)) {}
 
   // Call it first. What an earlier process left counts as changes.
   Status recover();
 
-  bool has(const SpanId& span) const override;
-  std::optional<std::string> path_of(const SpanId& span) const override;
-  Status keep(const SpanId& span, const std::string& finished_file) override;
-  void doubt(const SpanId& span) override { remove(span); }
-  bool take_inherited(const SpanId& span) override;
+  // None of these three touches the disk.
+  bool has(const SpanId& span) const;
+  std::optional<std::string> path_of(const SpanId& span) const;
+  // The packet_hash of the bytes that this process has written, if it has made the span. Whoever
+  // holds a proof with that digest need not read the file to check it.
+  std::optional<Digest> digest_of(const SpanId& span) const;
+
+  // Takes the file over by renaming it. It has been checked, and need not be synced.
+  Status keep(const SpanId& span, const std::string& finished_file,
+              std::optional<Digest> digest = {});
   void remove(const SpanId& span);
+  // True once for each span that an earlier process left, since a power cut may have torn it.
+  bool take_inherited(const SpanId& span);
 
   // The spans that have come or gone since the last call.
   std::vector<SpanId> take_changes();
@@ -49,14 +41,18 @@ class FolderShelf final : public SpanShelf {
   std::vector<SpanId> spans() const;
 
  private:
+  struct Entry {
+    bool is_inherited = false;
+    std::optional<Digest> digest;
+  };
+
   std::string path_for(const SpanId& span) const;
-  void note(const SpanId& span, bool is_here, bool is_inherited = false);
+  void note(const SpanId& span, std::optional<Entry> entry);
 
   FileSystem& fs_;
   const std::string folder_;
   mutable std::mutex mutex_;
-  // With whether the span is inherited. A month of one chain has 43,000.
-  std::unordered_map<uint64_t, bool> keys_;
+  std::unordered_map<uint64_t, Entry> keys_;  // a month of one chain has 43,000
   std::vector<SpanId> changes_;
 };
 

@@ -100,14 +100,29 @@ Status Spool::sync() {
   return ok();
 }
 
+std::vector<std::string> Spool::take_unsynced() {
+  std::vector<std::string> paths;
+  for (auto next = segments_.lower_bound(synced_); next != segments_.end(); ++next) {
+    paths.push_back(path_of(next->first));
+  }
+  synced_ = newest_;
+  return paths;
+}
+
+Result<std::shared_ptr<File>> Spool::open(const Place& place) const {
+  return fs_.open(path_of(place.segment), OpenMode::read);
+}
+
+Status Spool::read_into(const File& segment, const Place& place, char* out) {
+  WEIR_TRY(segment.read_into(place.offset, out, place.size));
+  return checksum({out, place.size}) == place.checksum ? ok() : corrupt("a damaged record");
+}
+
 Status Spool::read(const Place& place, std::string& out) {
-  WEIR_ASSIGN(const auto file, fs_.open(path_of(place.segment), OpenMode::read));
+  WEIR_ASSIGN(const auto file, open(place));
   const size_t start = out.size();
   out.resize(start + place.size);
-  Status status = file->read_into(place.offset, out.data() + start, place.size);
-  if (status.ok() && checksum(std::string_view(out).substr(start)) != place.checksum) {
-    status = corrupt("a record in {} is damaged", path_of(place.segment));
-  }
+  Status status = at(path_of(place.segment), read_into(*file, place, out.data() + start));
   if (!status.ok()) out.resize(start);
   return status;
 }

@@ -38,8 +38,13 @@ class Spool {
   // `head` says what the body is, and is read only by `recover`.
   Result<Place> append(std::string_view head, std::string_view body);
   Status sync();
+  // For another thread to do that: the files that may have been written to since the last call.
+  std::vector<std::string> take_unsynced();
   // Appends the body to `out`, unless it fails.
   Status read(const Place& place, std::string& out);
+  // For another thread, which may read the body even after its release. `out` has its size.
+  Result<std::shared_ptr<File>> open(const Place& place) const;
+  static Status read_into(const File& segment, const Place& place, char* out);
   // Once for each record. A segment goes with its last one.
   void release(const Place& place);
 

@@ -1,5 +1,4 @@
-// Carries out a Solution on the bytes themselves. Blocks. Several may run at once, each on a thread
-// of its own, while nothing else uses the spool or the known bytes.
+// Carries out Solutions on the bytes themselves. Blocks.
 #pragma once
 
 #include "link/receive/equations.h"
@@ -7,41 +6,63 @@
 
 namespace weir {
 
+// A thread keeps these from one job to the next, since fresh memory costs more than the sums do.
+struct SolverMemory {
+  std::vector<std::string> shards;
+  PartHasher hasher;
+};
+
 class Unmixing {
  public:
-  // On the solver's lane: looks up the files.
-  Unmixing(Solution solution, const StreamMap& map, KnownBytes& known);
+  // What has come of one Solution. Its written bytes are sound even after a failure.
+  struct Outcome {
+    Status status;
+    size_t equations = 0;
+    std::vector<std::pair<SpanId, GrowingSpan::Written>> written;
+    std::optional<SpanId> unreadable_span;
+    std::shared_ptr<WaitingMix> unreadable_mix;
+  };
 
-  // `memory` is the thread's, since fresh memory costs more than the sums do.
-  void run(FileSystem& fs, Spool& spool, const KnownBytes& known, std::vector<std::string>& memory);
-  uint64_t cost_bytes() const;
-  size_t equations() const { return solution_.equations.size(); }
+  // On the solver's lane: opens the files, and leases the spans that it will write to.
+  void add(Solution solution, const StreamMap& map, FileSystem& fs, KnownBytes& known,
+           const Spool& spool);
+  uint64_t cost_bytes() const { return cost_bytes_; }
+  const std::map<SpanId, KnownBytes::Lease>& leases() const { return leases_; }
 
-  // What has come of it. The written bytes are sound even after a failure.
-  Status outcome;
-  std::vector<std::pair<SpanId, GrowingSpan::Receipt>> written;
-  std::optional<SpanId> unreadable_span;
-  std::shared_ptr<WaitingMix> unreadable_mix;
+  // On any thread. It touches nothing of the solver but those files. Flush the memory's hasher
+  // before a span is finished.
+  void run(SolverMemory& memory);
+  const std::vector<Outcome>& outcomes() const { return outcomes_; }
 
  private:
   // The part of a shard that lies in one span.
   struct Part {
     SpanId span;
-    std::string path;
     uint64_t in_span = 0;
     ByteRange in_shard;
   };
   using Shard = std::vector<Part>;
+  struct Step {
+    Solution solution;
+    std::vector<Shard> known;
+    std::vector<Shard> found;
+  };
 
-  Shard parts_of(uint64_t offset, const StreamMap& map) const;
-  Status read_mixes(Spool& spool, std::span<std::string> memory);
-  Status cancel_known(FileSystem& fs, std::span<std::string> memory);
-  Status write_found(const KnownBytes& known, std::span<std::string> memory);
+  Status open(const Step& step, FileSystem& fs, KnownBytes& known, const Spool& spool,
+              Outcome& outcome);
+  Result<char*> read_mix(const Step& step, size_t index, std::string& buffer, Outcome& outcome);
+  Result<const char*> read_known(const Step& step, size_t index, std::string& buffer,
+                                 Outcome& outcome);
+  Status write_found(const Shard& shard, const char* bytes, PartHasher& hasher, Outcome& outcome);
+  Status peel(const Step& step, SolverMemory& memory, Outcome& outcome);
+  Status solve(const Step& step, SolverMemory& memory, Outcome& outcome);
 
-  Solution solution_;
-  std::vector<Shard> known_;
-  std::vector<Shard> found_;
-  std::vector<char*> sums_;  // of the equations
+  std::vector<Step> steps_;
+  std::vector<Outcome> outcomes_;  // one for each
+  uint64_t cost_bytes_ = 0;
+  std::map<SpanId, std::shared_ptr<File>> sources_;
+  std::map<uint64_t, std::shared_ptr<File>> segments_;  // of the spool
+  std::map<SpanId, KnownBytes::Lease> leases_;
 };
 
 }  // namespace weir

@@ -27,6 +27,28 @@ bool WaitingMixes::has(const Slice& mix) const {
          });
 }
 
+// A column that sleeps has given all that it can, so only a solver that lags pays for the algebra.
+bool WaitingMixes::already_give(const Slice& mix, const StreamMap& map) const {
+  if (empty() || mix.column.layer_bytes < layer_bytes_ || mix.column.width < width_) return false;
+  for (uint64_t part = 0; part < mix.column.width; part += width_) {
+    const StreamColumn own{mix.column.layer_bytes, mix.column.start + part, width_};
+    if (!has_unknown(own, mix.extent, map.known, mix.layers)) continue;
+    const uint64_t start = own.start % layer_bytes_;
+    const auto column = columns_.find(start);
+    if (column == columns_.end() || !(awake_.contains(start) || busy_.contains(start)))
+      return false;
+    const ByteSet given = all_given_by({layer_bytes_, start, width_}, column->second, map);
+    const LayerRange layers = own.layers_in(mix.extent);
+    for (uint64_t layer = layers.from; layer < layers.to; ++layer) {
+      if (mix.is_thin() && !std::ranges::binary_search(mix.layers, layer)) continue;
+      for (const ByteRange& gap : map.known.gaps_in(own.shard(layer).within(mix.extent))) {
+        if (!given.covers(gap)) return false;
+      }
+    }
+  }
+  return true;
+}
+
 void WaitingMixes::add(const Slice& mix, const Spool::Place& place) {
   const auto& [layer_bytes, start, width] = mix.column;
   if (empty()) std::tie(layer_bytes_, width_, extent_) = std::tie(layer_bytes, width, mix.extent);
@@ -36,6 +58,7 @@ void WaitingMixes::add(const Slice& mix, const Spool::Place& place) {
     layer_bytes_ = std::min(layer_bytes_, layer_bytes);
     width_ = std::min(width_, width);
     awake_.clear();
+    busy_.clear();
     equations_ = 0;
     for (const auto& [old_start, equations] : std::exchange(columns_, {})) {
       for (const Equation& equation : equations) sort_in(equation);
@@ -49,7 +72,7 @@ void WaitingMixes::add(const Slice& mix, const Spool::Place& place) {
 void WaitingMixes::sort_in(const Equation& equation) {
   for (uint64_t start = equation.start; start < equation.start + equation.width; start += width_) {
     columns_[start % layer_bytes_].push_back({equation.mix, start, width_});
-    awake_.insert(start % layer_bytes_);
+    wake_column(start % layer_bytes_);
     ++equations_;
     ++equation.mix->equations;
   }
@@ -89,10 +112,20 @@ void WaitingMixes::drop_before(uint64_t offset, Release release) {
 }
 
 void WaitingMixes::drop(const WaitingMix& mix, Release release) {
+  if (empty()) return;
   const auto is_of_it = [&](const Equation& equation) { return equation.mix.get() == &mix; };
   for (uint64_t part = 0; part < mix.column.width; part += width_) {
     drop_if((mix.column.start + part) % layer_bytes_, is_of_it, release);
   }
+}
+
+void WaitingMixes::wake_column(uint64_t start) {
+  const auto busy = busy_.find(start);
+  busy == busy_.end() ? void(awake_.insert(start)) : void(busy->second = true);
+}
+
+void WaitingMixes::done(uint64_t column) {
+  if (const auto busy = busy_.extract(column); busy && busy.mapped()) awake_.insert(column);
 }
 
 void WaitingMixes::wake(ByteRange bytes) {
@@ -100,7 +133,7 @@ void WaitingMixes::wake(ByteRange bytes) {
   const auto wake_starts = [&](uint64_t from, uint64_t to) {
     for (auto next = columns_.lower_bound(from); next != columns_.end() && next->first < to;
          ++next) {
-      awake_.insert(awake_.end(), next->first);
+      wake_column(next->first);
     }
   };
   const uint64_t from = bytes.from % layer_bytes_;
@@ -108,7 +141,7 @@ void WaitingMixes::wake(ByteRange bytes) {
   if (from + bytes.size() > layer_bytes_) wake_starts(0, from + bytes.size() - layer_bytes_);
 }
 
-std::vector<Solution> WaitingMixes::look(const StreamMap& map, Release release) {
+WaitingMixes::Look WaitingMixes::look(const StreamMap& map, Release release) {
   const uint64_t start = awake_.extract(awake_.begin()).value();
   // Neighbours mostly have the same extent.
   std::pair<StreamColumn, ByteRange> asked;
@@ -124,7 +157,9 @@ std::vector<Solution> WaitingMixes::look(const StreamMap& map, Release release) 
   drop_if(start, goes, release);
   const auto column = columns_.find(start);
   if (column == columns_.end()) return {};
-  return solutions_of({layer_bytes_, start, width_}, column->second, map);
+  Look look{start, solutions_of({layer_bytes_, start, width_}, column->second, map)};
+  if (!look.solutions.empty()) busy_[start] = false;
+  return look;
 }
 
 }  // namespace weir

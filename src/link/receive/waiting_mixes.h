@@ -20,6 +20,8 @@ class WaitingMixes {
   // Whether `mix` can be solved together with those that wait, in bounded time.
   bool fits(const Slice& mix) const;
   bool has(const Slice& mix) const;
+  // Whether they are sure to give all that `mix` could, though the solver has yet to get to it.
+  bool already_give(const Slice& mix, const StreamMap& map) const;
   void add(const Slice& mix, const Spool::Place& place);
   void clear(Release release);
   // Releases those that have no byte from `offset` on.
@@ -28,8 +30,14 @@ class WaitingMixes {
   // These bytes have become known or listed, so their columns are worth another look.
   void wake(ByteRange bytes);
   bool has_work() const { return !awake_.empty(); }
-  // Looks at the next such column. Its mixes that have nothing more to give are released.
-  std::vector<Solution> look(const StreamMap& map, Release release);
+  // Looks at the next such column. Its mixes that have nothing more to give are released. If it has
+  // solutions, it gets no other look until it is `done`.
+  struct Look {
+    uint64_t column = 0;
+    std::vector<Solution> solutions;
+  };
+  Look look(const StreamMap& map, Release release);
+  void done(uint64_t column);
   // Releases a mix that cannot be read.
   void drop(const WaitingMix& mix, Release release);
 
@@ -40,6 +48,7 @@ class WaitingMixes {
   ByteRange extent() const { return empty() ? ByteRange{} : extent_; }
 
  private:
+  void wake_column(uint64_t start);
   void sort_in(const Equation& equation);
   void drop_if(uint64_t start, absl::FunctionRef<bool(const Equation&)> goes, Release release);
 
@@ -49,6 +58,7 @@ class WaitingMixes {
   uint64_t first_end_ = UINT64_MAX;                    // no extent ends before this
   std::map<uint64_t, std::vector<Equation>> columns_;  // by their starts
   std::set<uint64_t> awake_;
+  std::map<uint64_t, bool> busy_;  // with whether it has been woken meanwhile
   uint64_t equations_ = 0;
 };
 

@@ -1,15 +1,10 @@
 #include "link/receive/window_solver.h"
 
-#include <atomic>
 #include <ranges>
-#include <semaphore>
-#include <thread>
 
 #include "base/hash.h"
-#include "base/log.h"
 #include "base/tagged.h"
 #include "compat/link/old_partials.h"
-#include "span/span.h"
 
 namespace weir {
 namespace {
@@ -21,28 +16,10 @@ constexpr uint64_t kEquationsMax = 2'000'000;
 constexpr size_t kStreamsMax = 16;
 constexpr uint32_t kIdleTidiesMax = 3600;
 constexpr uint32_t kActiveTidies = 30;
-constexpr size_t kWrongOutcomesMax = 3;
 
 using SavedMaps = std::map<uint32_t, std::vector<PlacedSpan>>;
 
 Status spool_is_full() { return too_large("unfinished spans have reached their bound"); }
-
-// Calls `work(job, thread)` for each job. The caller is thread 0.
-void in_parallel(size_t jobs, size_t threads, absl::FunctionRef<void(size_t, size_t)> work) {
-  std::atomic<size_t> next = 0;
-  const auto take_jobs = [&](size_t thread) {
-    for (size_t job = next++; job < jobs; job = next++) work(job, thread);
-  };
-  static std::counting_semaphore<> free_cores(std::thread::hardware_concurrency());
-  std::vector<std::jthread> helpers;
-  for (size_t thread = 1; thread < std::min(jobs, threads) && free_cores.try_acquire(); ++thread) {
-    helpers.emplace_back([&, thread] {
-      take_jobs(thread);
-      free_cores.release();
-    });
-  }
-  take_jobs(0);
-}
 
 // Oldest first.
 std::vector<SpanId> lacking_in(const StreamMap& map, ByteRange bytes) {
@@ -64,16 +41,15 @@ bool may_lack_needed(const StreamMap& map, ByteRange bytes, SpanFilter needed) {
 
 }  // namespace
 
-WindowSolver::WindowSolver(FileSystem& fs, SpanShelf& shelf, const std::string& folder,
-                           uint64_t bytes_max, size_t threads)
+WindowSolver::WindowSolver(FileSystem& fs, FolderShelf& shelf, const std::string& folder,
+                           uint64_t bytes_max)
     : fs_(fs),
       shelf_(shelf),
       folder_(folder),
       maps_path_(folder + "/streams"),
       bytes_max_(bytes_max),
       known_(fs, shelf, folder + "/growing"),
-      spool_(fs, folder + "/mixes"),
-      memory_(threads) {}
+      spool_(fs, folder + "/mixes") {}
 
 bool WindowSolver::Stream::is_active() const {
   return !mixes.empty() || (idle_tidies <= kActiveTidies && (has_given || solving));
@@ -149,7 +125,7 @@ void WindowSolver::list(Stream& stream, const PlacedSpan& placed) {
     stream = {};
     stream.map.list(placed);
   }
-  if (shelf_.take_inherited(placed.span)) inherited_.insert(placed.span);
+  if (shelf_.take_inherited(placed.span)) unchecked_.insert(placed.span);
   known_.add_to(stream.map.known, placed);
   stream.mixes.wake(placed.extent());
   maps_changed_ = true;
@@ -168,7 +144,15 @@ bool WindowSolver::wants(const Slice& slice, SpanFilter needed) {
     return !known_.has(span, slice.in_its_span()) && (stream.solving || needed(span));
   }
   stream.solving = may_lack_needed(stream.map, slice.extent, needed);
-  return stream.solving && has_unknown(slice.column, slice.extent, stream.map.known, slice.layers);
+  return stream.solving &&
+         has_unknown(slice.column, slice.extent, stream.map.known, slice.layers) &&
+         !stream.mixes.has(slice) && !(may_unmix() && stream.mixes.already_give(slice, stream.map));
+}
+
+void WindowSolver::expect(const SpanDigest& span) {
+  if (shelf_.has(span.span)) return;
+  if (digests_.size() >= kGrowingSpansMax) digests_.erase(digests_.begin());
+  digests_[span.span] = span.digest;
 }
 
 Status WindowSolver::add(const PacketLabel& label, std::string_view bytes) {
@@ -207,11 +191,17 @@ Status WindowSolver::add_plain(const SpanPiece& piece, std::string_view bytes) {
     if (known_.growing_bytes() + bytes.size() > room || known_.growing_spans() > kGrowingSpansMax) {
       return spool_is_full();
     }
-    WEIR_ASSIGN(const auto receipt, known_.grow(span).write(extent.from, bytes));
-    return learn(span, receipt, false);
+    WEIR_TRY(known_.write(span, extent.from, bytes, memory_.hasher));
+    tell_streams(span, extent);
+    return ok();
   };
   Status written = write();
   while (absl::IsResourceExhausted(written) || absl::IsOutOfRange(written)) {
+    if (tidies_to_hold_ > 0) {
+      release_used_mixes();
+      written = write();
+      continue;
+    }
     const uint64_t before = known_.growing_bytes() + spool_.bytes();
     if (held_up_.contains(span)) return written;
     const auto can_go_on = [&](const SpanId& other) { return !held_up_.contains(other); };
@@ -238,6 +228,7 @@ Status WindowSolver::add_mix(Stream& stream, const Slice& slice, std::string_vie
   // One that can be solved at once is as good as a plain slice.
   const bool peels = unknown_layers(slice, stream.map.known) == 1;
   const uint64_t others = std::max(known_.growing_bytes(), bytes_max_ / 4);
+  if (spool_.bytes() + bytes.size() + others > bytes_max_) release_used_mixes();
   const bool fits = spool_.bytes() + bytes.size() + others <= bytes_max_ &&
                     stream.mixes.equations() < kEquationsMax;
   if (slice.is_thin()) {
@@ -251,32 +242,16 @@ Status WindowSolver::add_mix(Stream& stream, const Slice& slice, std::string_vie
     stats_.dropped_bytes += stream.mixes.bytes();
     stream.mixes.clear(releaser());
   }
-  if (!peels || !inherited_.empty() || !peel(stream, slice, bytes)) {
-    WEIR_ASSIGN(const Spool::Place place, spool_.append(tagged::encode(slice), bytes));
-    stream.mixes.add(slice, place);
+  if (!peels || is_in_a_hurry_ || !may_unmix() || !peel(stream, slice, bytes)) {
+    Result<Spool::Place> place = spool_.append(tagged::encode(slice), bytes);
+    if (!place.ok() && tidies_to_hold_ > 0) {
+      release_used_mixes();
+      place = spool_.append(tagged::encode(slice), bytes);
+    }
+    WEIR_TRY(place.status());
+    stream.mixes.add(slice, *place);
   }
   stats_.gained_bytes += bytes.size();
-  return ok();
-}
-
-// Spares a thin mix the way through the spool. Says whether it has nothing more to give.
-bool WindowSolver::peel(Stream& stream, const Slice& thin, std::string_view bytes) {
-  const auto mix =
-      std::make_shared<WaitingMix>(WaitingMix{thin.extent, thin.column, thin.seed, thin.layers});
-  mix->in_memory = bytes;
-  std::vector<Unmixing> jobs;
-  for (Solution& solution :
-       solutions_of(thin.column, {{mix, thin.column.start, thin.column.width}}, stream.map)) {
-    jobs.emplace_back(std::move(solution), stream.map, known_).run(fs_, spool_, known_, memory_[0]);
-  }
-  learn_from(stream, jobs);
-  return unknown_layers(thin, stream.map.known) == 0;
-}
-
-Status WindowSolver::learn(const SpanId& span, const GrowingSpan::Receipt& receipt,
-                           bool was_solved) {
-  WEIR_TRY(known_.note(span, receipt, was_solved));
-  tell_streams(span, receipt.extent);
   return ok();
 }
 
@@ -305,110 +280,8 @@ void WindowSolver::review_known() {
   }
 }
 
-bool WindowSolver::has_work() const {
-  const auto is_awake = [](const auto& entry) { return entry.second.mixes.has_work(); };
-  return has_wrong_bytes_ || !known_.complete().empty() || std::ranges::any_of(streams_, is_awake);
-}
-
-void WindowSolver::solve(uint64_t bytes_max) {
-  if (!known_.complete().empty()) return finish_spans();
-  if (std::exchange(has_wrong_bytes_, false)) return find_wrong_bytes();
-  if (!inherited_.empty() && has_work()) return check_inherited(bytes_max);
-  for (Stream& stream : streams_ | std::views::values) unmix(stream, bytes_max);
-}
-
-void WindowSolver::unmix(Stream& stream, uint64_t bytes_max) {
-  constexpr uint64_t kLookCostBytes = 16 << 10;
-  std::vector<Unmixing> jobs;
-  for (uint64_t cost = 0; stream.mixes.has_work(); cost += kLookCostBytes) {
-    if (cost >= bytes_max && (jobs.empty() || jobs.size() >= 2 * memory_.size())) break;
-    for (Solution& solution : stream.mixes.look(stream.map, releaser())) {
-      cost += jobs.emplace_back(std::move(solution), stream.map, known_).cost_bytes();
-    }
-  }
-  in_parallel(jobs.size(), memory_.size(), [&](size_t job, size_t thread) {
-    jobs[job].run(fs_, spool_, known_, memory_[thread]);
-  });
-  learn_from(stream, jobs);
-}
-
-// After a failure to write, the mixes stay, and the column's next one brings a new attempt.
-void WindowSolver::learn_from(Stream& stream, std::span<const Unmixing> jobs) {
-  for (const Unmixing& job : jobs) {
-    for (const auto& [span, receipt] : job.written) learn(span, receipt, true).IgnoreError();
-    stats_.rebuilt_shards += job.written.size();
-    if (job.outcome.ok()) stats_.solved_late += job.equations() - 1;
-  }
-  for (const Unmixing& job : jobs) {
-    if (job.unreadable_mix) stream.mixes.drop(*job.unreadable_mix, releaser());
-    if (!job.unreadable_span) continue;
-    known_.drop(*job.unreadable_span);
-    if (shelf_.has(*job.unreadable_span)) shelf_.doubt(*job.unreadable_span);
-    review_known();
-  }
-}
-
-void WindowSolver::finish_spans() {
-  std::vector<SpanId> spans;
-  std::ranges::copy(known_.complete() | std::views::take(memory_.size()),
-                    std::back_inserter(spans));
-  std::vector<Status> outcomes(spans.size());
-  in_parallel(spans.size(), memory_.size(), [&](size_t job, size_t /*thread*/) {
-    outcomes[job] = known_.growing(spans[job]).finish();
-  });
-  for (size_t job = 0; job < spans.size(); ++job) {
-    const Status kept = outcomes[job].ok() ? known_.shelve(spans[job]) : outcomes[job];
-    if (kept.ok()) continue;
-    log::warning("the packets of positions {} to {} gave no span: {}", spans[job].range.after + 1,
-                 spans[job].range.last, message_of(kept));
-    ++stats_.failed_spans;
-    has_wrong_bytes_ |= absl::IsDataLoss(outcomes[job]);
-    known_.drop(spans[job]);
-    if (absl::IsDataLoss(outcomes[job])) note_wrong(spans[job]);
-    review_known();
-  }
-}
-
-// A span that comes out wrong again, after the shelf was checked, has met the mixes of another
-// history: a copy of a plant keeps the stream's id. They would give the same bytes for ever.
-void WindowSolver::note_wrong(const SpanId& span) {
-  if (wrong_.size() >= kGrowingSpansMax) wrong_.clear();
-  if (++wrong_[span] < kWrongOutcomesMax) return;
-  wrong_.clear();
-  for (Stream& stream : streams_ | std::views::values) {
-    if (stream.map.offset_of(span)) stream.mixes.clear(releaser());
-  }
-}
-
-void WindowSolver::check_inherited(uint64_t bytes_max) {
-  for (uint64_t bytes = 0; !inherited_.empty() && bytes <= bytes_max;) {
-    const SpanId span = inherited_.extract(inherited_.begin()).value();
-    doubt_if_damaged(span);
-    bytes += span.size_bytes;
-  }
-  review_known();
-}
-
-// A file that has rotted on the shelf would otherwise spoil every column that it lies in, for good.
-void WindowSolver::find_wrong_bytes() {
-  known_.drop_solved();
-  for (const Stream& stream : streams_ | std::views::values) {
-    for (const PlacedSpan& placed : stream.map.spans_in()) doubt_if_damaged(placed.span);
-  }
-  review_known();
-}
-
-void WindowSolver::doubt_if_damaged(const SpanId& span) {
-  const auto check = [&](const std::string& path) -> Status {
-    WEIR_ASSIGN(const auto file, fs_.open(path, OpenMode::read));
-    WEIR_ASSIGN(const SpanPtr opened, Span::open(file));
-    return verify_bytes(*opened);
-  };
-  const std::optional<std::string> path = shelf_.path_of(span);
-  if (path && !check(*path).ok()) shelf_.doubt(span);
-}
-
 void WindowSolver::tidy(SpanFilter needed, Position window_after) {
+  tidies_to_hold_ > 1 ? void(--tidies_to_hold_) : release_used_mixes();
   stats_.unsolved_after.reset();
   bool solving = false;
   for (auto next = streams_.begin(); next != streams_.end();) {
@@ -439,7 +312,9 @@ void WindowSolver::tidy(SpanFilter needed, Position window_after) {
   review_known();
   if (maps_changed_) save_maps();
   if (!solving) held_up_.clear();
-  if (!solving) std::ranges::fill(memory_, std::vector<std::string>());
+  memory_.hasher.flush();
+  if (!solving) memory_ = {};
+  std::erase_if(digests_, [&](const auto& one) { return shelf_.has(one.first); });
 }
 
 std::vector<SpanId> WindowSolver::lacking() const {

@@ -3,7 +3,9 @@
 
 #include <gtest/gtest.h>
 
+#include <list>
 #include <random>
+#include <thread>
 
 #include "fake/disk.h"
 #include "link/receive/slice_tally.h"
@@ -84,6 +86,21 @@ class WindowSolverTest : public testing::Test {
       ASSERT_EQ(shelf_->keep(id_of(*span), "/spool/given"), ok());
       solver_->note_whole(id_of(*span));
     }
+  }
+
+  void save() {
+    solver_->tidy(all_needed, {});
+    solver_->begin_saving();
+    SolverMemory memory;
+    while (std::optional<WindowSolver::Job> job = solver_->next_saving_job()) {
+      job->run(memory);
+      job->finish();
+    }
+    // As a gateway's cache does.
+    for (const SpanId& span : shelf_->spans()) {
+      ASSERT_EQ(disk_.open(*shelf_->path_of(span), OpenMode::read).value()->sync(), ok());
+    }
+    ASSERT_EQ(disk_.sync_folder("/shelf"), ok());
   }
 
   uint64_t hear(const Packet& packet) {
@@ -247,6 +264,57 @@ TEST_F(WindowSolverTest, APowerCutOrAFullDiskCostsOnlyTime) {
   EXPECT_EQ(solver_->stats().failed_spans, 0);
 }
 
+TEST_F(WindowSolverTest, APowerCutCostsNoPacketThatHasBeenSaved) {
+  Source source(spans_, 0.5);
+  hear(source, all_bytes_ * 4 / 5);
+  save();
+  disk_.lose_power();
+  start();
+  EXPECT_LT(heal(spans_, source), 0.24 * all_bytes_);
+  EXPECT_EQ(solver_->stats().failed_spans, 0);
+}
+
+TEST_F(WindowSolverTest, AUsedMixOutlastsAPowerCutUntilWhatItGaveHasBeenSaved) {
+  Source source(spans_, 1);
+  for (uint64_t sent = 0; sent < all_bytes_ * 11 / 10;) {
+    const Packet packet = source.next();
+    sent += packet.bytes->size();
+    ASSERT_EQ(solver_->add(packet.label, *packet.bytes), ok());
+  }
+  save();
+  while (solver_->has_work()) solver_->solve(1 << 20);
+  ASSERT_EQ(solver_->stats().unsolved_bytes, 0);
+  disk_.lose_power();
+  start();
+  while (solver_->has_work()) solver_->solve(1 << 20);
+  EXPECT_EQ(heal(spans_, source), 0);
+  save();
+  save();
+  EXPECT_TRUE(disk_.list("/spool/mixes")->empty());
+}
+
+TEST_F(WindowSolverTest, AFileWhoseSyncHasFailedIsWrittenAnew) {
+  Source source(spans_, 0.5);
+  hear(source, all_bytes_ / 2);
+  std::vector<std::shared_ptr<File>> doubtful;
+  for (const auto names = disk_.list("/spool/growing"); const std::string& name : *names) {
+    doubtful.push_back(disk_.open("/spool/growing/" + name, OpenMode::update).value());
+  }
+  ASSERT_FALSE(doubtful.empty());
+  solver_->begin_saving();
+  disk_.faults.sync_failure = 1;
+  SolverMemory memory;
+  while (std::optional<WindowSolver::Job> job = solver_->next_saving_job()) {
+    job->run(memory);
+    job->finish();
+  }
+  disk_.faults = {};
+  heal(spans_, source);
+  for (const auto& file : doubtful) ASSERT_EQ(file->write(0, "lost"), ok());
+  EXPECT_EQ(heal(spans_, source), 0);
+  EXPECT_TRUE(disk_.list("/spool/growing")->empty());
+}
+
 TEST_F(WindowSolverTest, ASpanThatHasRottedOnTheShelfIsFoundAndSolvedAnew) {
   give(std::span(spans_).first(40));
   disk_.flip_bit(*shelf_->path_of(id_of(*spans_[7])), 4 * spans_[7]->size_bytes());
@@ -322,18 +390,122 @@ TEST_F(WindowSolverTest, WhatATallyLetsThroughHealsAndThenNoMixIsNew) {
   EXPECT_LT(heard, 1.3 * all_bytes_);
 }
 
+TEST_F(WindowSolverTest, OneThatLagsWantsNoMixBeyondThoseThatItNeeds) {
+  for (const double mix_share : {1.0, 0.12}) {
+    start_empty();
+    Source source(spans_, mix_share);
+    uint64_t mixed_bytes = 0;
+    uint64_t plain_bytes = 0;
+    std::vector<WindowSolver::Job> stuck;
+    for (uint64_t sent = 0; sent < 4 * all_bytes_;) {
+      const Packet packet = source.next();
+      sent += packet.bytes->size();
+      if (!solver_->wants(packet.label, all_needed)) continue;
+      (packet.label.slice->is_mix() ? mixed_bytes : plain_bytes) += packet.bytes->size();
+      ASSERT_EQ(solver_->add(packet.label, *packet.bytes), ok());
+      // Columns that are being solved count too.
+      if (stuck.size() == 30) continue;
+      if (auto job = solver_->next_job(1)) stuck.push_back(*std::move(job));
+    }
+    EXPECT_LT(mixed_bytes, (mix_share == 1 ? 1.04 : 0.8) * all_bytes_) << mix_share;
+    EXPECT_LT(mixed_bytes + plain_bytes, 1.25 * all_bytes_) << mix_share;
+    SolverMemory memory;
+    for (auto& [run, finish] : stuck) run(memory), finish();
+    while (solver_->has_work()) solver_->solve(1 << 20);
+    EXPECT_EQ(heal(spans_, source), 0);
+  }
+}
+
+// With `is_troubled`, spans are also dropped under the jobs' hands.
+TEST_F(WindowSolverTest, JobsMayRunAndFinishInAnyOrderWhilePacketsCome) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    const bool is_troubled = seed % 2 == 0;
+    start_empty();
+    std::mt19937_64 random(seed);
+    Source source(spans_, seed % 3 == 0 ? 0.9 : 0.3, seed);
+    std::vector<std::pair<WindowSolver::Job, bool>> jobs;  // with whether it has run
+    SolverMemory memory;
+    const auto go_on_with = [&](size_t index) {
+      auto& [job, has_run] = jobs[index];
+      if (!std::exchange(has_run, true)) return job.run(memory);
+      job.finish();
+      jobs.erase(jobs.begin() + index);
+    };
+    for (uint64_t sent = 0; sent < all_bytes_ * 3 / 2;) {
+      const Packet packet = source.next();
+      sent += packet.bytes->size();
+      for (const SpanDigest& digest : packet.digests) solver_->expect(digest);
+      solver_->set_in_a_hurry(random() % 2 == 0);
+      if (solver_->wants(packet.label, all_needed)) {
+        ASSERT_EQ(solver_->add(packet.label, *packet.bytes), ok());
+      }
+      while (jobs.size() < 8) {
+        std::optional<WindowSolver::Job> job = solver_->next_job(1 << 18);
+        if (!job) break;
+        jobs.emplace_back(*std::move(job), false);
+      }
+      for (int steps = random() % 4; steps > 0 && !jobs.empty(); --steps) {
+        go_on_with(random() % jobs.size());
+      }
+      if (!is_troubled || random() % 40 != 0) continue;
+      const SpanId one = id_of(*spans_[random() % spans_.size()]);
+      const std::string growing = "/spool/growing/" + file_name_of(one);
+      if (random() % 2 == 0 && disk_.open(growing, OpenMode::read).ok()) {
+        solver_->tidy([&](const SpanId& span) { return span != one; }, {UINT64_MAX});
+      } else if (shelf_->has(one)) {
+        shelf_->remove(one);
+      }
+    }
+    while (!jobs.empty()) go_on_with(0);
+    solver_->tidy(all_needed, {});
+    while (solver_->has_work()) solver_->solve(1 << 20);
+    const double more = heal(spans_, source);
+    EXPECT_TRUE(is_troubled || more == 0) << seed;
+    EXPECT_EQ(solver_->stats().failed_spans, 0) << seed;
+    for (const SpanPtr& span : spans_) {
+      EXPECT_EQ(shelf_->digest_of(id_of(*span)), packet_hash(**span->bytes()));
+    }
+  }
+}
+
+TEST_F(WindowSolverTest, ASpanWithOtherBytesThanItsPlantSignedIsCheckedAndDropped) {
+  Source source(spans_, 0);
+  for (uint64_t heard = 0; heard < all_bytes_;) {
+    Packet packet = source.next();
+    for (const SpanDigest& digest : packet.digests) solver_->expect(digest);
+    std::string bytes = *packet.bytes;
+    bytes[bytes.size() / 2] ^= 1;
+    packet.bytes = share(std::move(bytes));
+    heard += hear(packet);
+  }
+  EXPECT_GT(solver_->stats().failed_spans, 0);
+  EXPECT_TRUE(shelf_->spans().empty());
+}
+
 TEST_F(WindowSolverTest, SeveralThreadsSolveOnARealDisk) {
   FileSystem& fs = posix_file_system();
   const std::string folder = fmt::format("{}/window-solver-{}", testing::TempDir(), getpid());
   FolderShelf shelf(fs, folder + "/shelf");
-  WindowSolver solver(fs, shelf, folder, 1 << 30, 4);
+  WindowSolver solver(fs, shelf, folder, 1 << 30);
   ASSERT_TRUE(shelf.recover().ok() && solver.recover().ok());
   Source source(spans_, 1, 1, 0.1);
   while (solver.stats().gained_bytes < 1.1 * all_bytes_) {
     const Packet packet = source.next();
     ASSERT_EQ(solver.add(*packet.label.slice, *packet.bytes), ok());
   }
-  while (solver.has_work()) solver.solve(1 << 20);
+  while (solver.has_work()) {
+    std::list<WindowSolver::Job> jobs;
+    std::list<std::jthread> threads;
+    for (auto job = solver.next_job(1 << 18); job; job = solver.next_job(1 << 18)) {
+      threads.emplace_back([&own = jobs.emplace_back(*std::move(job))] {
+        SolverMemory memory;
+        own.run(memory);
+      });
+      if (threads.size() == 4) break;
+    }
+    threads.clear();
+    for (WindowSolver::Job& job : jobs) job.finish();
+  }
   EXPECT_EQ(shelf.spans().size(), spans_.size());
   EXPECT_EQ(fs.remove(folder), ok());
 }

@@ -237,13 +237,14 @@ TEST_F(RoomForFourSpans, KnownBugALinkWithoutATailNeedsAResend) {
 }
 
 // One turn crosses while the solver is busy, and then no more files do.
-bool heals_in_one_turn_despite(const std::function<void(World&)>& fault) {
+bool heals_in_one_turn_despite(const std::function<void(World&)>& fault,
+                               const Lane& busy = {"solve-s01", Priority::bulk}) {
   World world({.nodes = 1});
   world.run_for(3s);
   world.link().loss = 1;
   world.run_for(10s);
   const Position sealed = world.plant().store().sealed().position;
-  world.machine("o1").block({"solve-s01", Priority::bulk}, kSmallBudget.catch_up + 1s);
+  world.machine("o1").block(busy, kSmallBudget.catch_up + 1s);
   world.link().loss = 0;
   world.run_for(kSmallBudget.catch_up);
   world.link().loss = 1;
@@ -259,12 +260,47 @@ TEST(SlowSolver, ARestartKeepsThePacketsThatWaitForIt) {
   }));
 }
 
-TEST(SlowSolver, KnownBugAPowerCutLosesThePacketsThatWaitForIt) {
-  const bool heals = heals_in_one_turn_despite([](World& world) {
+TEST(SlowSolver, ARestartKeepsTheUploadsThatWaitForAStalledDisk) {
+  const auto restart = [](World& world) {
+    world.kill("o1");
+    world.start("o1");
+  };
+  EXPECT_TRUE(heals_in_one_turn_despite(restart, "intake-s01"));
+}
+
+TEST(SlowSolver, HasNoUploadWrittenTwice) {
+  EXPECT_TRUE(heals_in_one_turn_despite([](World& world) {
+    EXPECT_FALSE(world.machine("o1").disk.list("/data/deferred/s01").ok());
+  }));
+}
+
+TEST(SlowSolver, LiveSpansPassAStalledDiskThoughTheDiodeWaitsForEachAnswer) {
+  World world({.nodes = 1});
+  world.run_for(3s);
+  std::deque<SharedBytes> files;
+  size_t most = 0;
+  std::function<void()> upload_next = [&] {
+    most = std::max(most, files.size());
+    world.office("o1").take_file(files.front(), [&](const Result<Receipt>&) {
+      files.pop_front();
+      if (!files.empty()) upload_next();
+    });
+  };
+  world.link().divert = [&](const SharedBytes& file) {
+    files.push_back(file);
+    if (files.size() == 1) upload_next();
+  };
+  world.machine("o1").block("intake-s01", 5s);
+  world.run_for(4s);
+  EXPECT_LT(most, 5);
+  EXPECT_LT(world.chain().report.lag.value(), 1s);
+}
+
+TEST(SlowSolver, APowerCutKeepsThePacketsThatWaitForIt) {
+  EXPECT_TRUE(heals_in_one_turn_despite([](World& world) {
     world.crash("o1");
     world.start("o1");
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals), "heals");
+  }));
 }
 
 }  // namespace

@@ -42,12 +42,13 @@ struct OldImport::Worker {
     if (known->growing_bytes() + extent.size() > bytes_max) {
       return too_large("unfinished spans have reached their bound");
     }
-    GrowingSpan& growing = known->grow(span);
-    WEIR_ASSIGN(const auto receipt, growing.write(extent.from, bytes.substr(0, extent.size())));
-    WEIR_TRY(known->note(span, receipt, false));
-    if (!growing.complete()) return ok();
-    WEIR_TRY(growing.finish());
-    return known->shelve(span);
+    PartHasher hasher;
+    WEIR_TRY(known->write(span, extent.from, bytes.substr(0, extent.size()), hasher));
+    hasher.flush();
+    if (known->next_complete() != span) return ok();
+    WEIR_ASSIGN(const KnownBytes::Lease lease, known->lease(span));
+    WEIR_ASSIGN(const Digest digest, known->find(lease)->finish(lease.file, {}));
+    return known->shelve(span, digest);
   }
 
   // Lists the whole spans in `job`, and gives all the exporter's boundaries that may prove them.
