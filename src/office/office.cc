@@ -232,6 +232,7 @@ void Office::send_report() {
                     .failing_reads = replicas_.failing_reads()};
   report.formats = format_levels();
   report.zone = options_.zone;
+  report.is_retired = directory().nodes.contains(self()) && directory().is_retired(self());
   report.other_addresses = addresses_.to_report(directory(), roster_);
   report.can_stand_in = roll_call_.state().vouched_for && witness_.is_ready() &&
                         (log == nullptr || log->is_complete());

@@ -311,7 +311,8 @@ struct NodeReport {
   // The chains that have moved away, and whose replicas have yet to take what only this node may
   // have (replica/old_copies.h).
   std::set<std::string> old_copies;
-  std::string zone;  // its `node.zone`
+  std::string zone;         // its `node.zone`
+  bool is_retired = false;  // by its own directory
 };
 
 }  // namespace weir::office

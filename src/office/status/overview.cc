@@ -324,10 +324,9 @@ Alarm stuck_alarm(const NodeName& name, const NodeReport& report) {
 
 // A node says what it still holds only once it knows that it is retired, and has looked at its
 // disk.
-bool has_handed_over(const NodeReport& report, const Directory& directory) {
+bool has_handed_over(const NodeReport& report) {
   constexpr uint64_t kReportsAtStart = 3s / Roster::kReportEvery;
-  return report.sequence > kReportsAtStart && report.directory_version >= directory.version &&
-         report.old_copies.empty() &&
+  return report.sequence > kReportsAtStart && report.is_retired && report.old_copies.empty() &&
          std::ranges::count(report.alarms, kDrainWaits, &Alarm::code) == 0;
 }
 
@@ -339,7 +338,7 @@ void add_node(const NodeName& name, const NodeRecord& record, size_t chains,
   NodeView& node = overview.nodes.emplace_back(NodeView{name, record.http, "active", chains});
   node.zone = record.zone;
   if (record.draining)
-    node.state = retired && has_handed_over(*report, directory) ? "drained" : "draining";
+    node.state = retired && has_handed_over(*report) ? "drained" : "draining";
   node.is_awaited = report == nullptr && roster.silent_for(name) < Roster::kDownAfter;
   if (report != nullptr) {
     node.report = {report->version,       report->votes, report->disk,  report->disk_days_left,
