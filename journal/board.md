@@ -52,6 +52,8 @@ The first three models were programs of their own. Now `Keeper`, `Clerk` and `Pa
 | A clerk of four keepers that is reverted with its memory | 901,214 |
 | Statements while one of three keepers is replaced | 785,965 |
 | Rival changes of two keepers | 53,297 |
+| A rival clerk while one of three is replaced, with an old disk | 8,686,765 |
+| A rival clerk while one of four is replaced | 2,901,341 |
 | A swap among six keepers, by one clerk | 156,686 |
 
 Two controls fail, as they should: two old disks at once, and a reverted clerk of three keepers.

@@ -381,6 +381,15 @@ TEST(Search, DISABLED_ReadsBesideRivalClerksAndAnOldDisk) {
   EXPECT_EQ(fault_within({.restarts = 1, .restarting = 1, .reads = true}), "");
 }
 
+TEST(Search, DISABLED_ARivalClerkWhileOneOfThreeKeepersIsReplaced) {
+  EXPECT_EQ(fault_within({.boards = {3, 1}, .wishes = {"123"}, .restarts = 1, .restarting = 1}),
+            "");
+}
+
+TEST(Search, DISABLED_ARivalClerkWhileOneOfFourKeepersIsReplaced) {
+  EXPECT_EQ(fault_within({.keepers = 4, .boards = {3, 1}, .wishes = {"1234"}}), "");
+}
+
 TEST(Search, DISABLED_ASwapAmongSixKeepers) {
   EXPECT_EQ(fault_within({.keepers = 6, .boards = {3, 0}, .wishes = {"123456"}}), "");
 }
