@@ -19,6 +19,7 @@
 #include "sql/pushdown/percentiles.h"
 #include "sql/pushdown/scan_order.h"
 #include "sql/pushdown/scan_views.h"
+#include "sql/pushdown/withheld.h"
 #include "sql/tables/query.h"
 #include "sql/tables/scan_use.h"
 
@@ -190,6 +191,7 @@ void add_planning(DBConfig& config) {
                                        unique_ptr<LogicalOperator>& plan) {
     drop_faulty_rules(input.optimizer);
     fold_views_into_scans(*plan);
+    spread_withheld_values(input.optimizer.binder, plan);
     order_aggregates(input.optimizer.binder, *plan);
     static_cast<Notes&>(*input.info).promises = order_promises_of(*plan);
   };

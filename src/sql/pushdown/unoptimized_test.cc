@@ -192,7 +192,7 @@ class UnoptimizedTest : public DatabaseTest {
                       expand(shape, random));
       std::string expected = ask_plain(statement);
       if (expected.starts_with("error")) continue;
-      Result<std::string> rows = try_run(statement);
+      Result<std::string> rows = try_run(views_ + statement);
       // Such a refusal must be due, and the statement must be answered once its advice is taken.
       for (const char* text :
            {"'2024-10-27 02:00:00'", "'2024-10-27 01:00:00Z'", "'2024-10-31 23:30:00'"}) {
@@ -200,7 +200,7 @@ class UnoptimizedTest : public DatabaseTest {
         if (!casts_to_date(*connection_.ExtractPlan(statement), text)) continue;
         statement = absl::StrReplaceAll(statement, {{text, fmt::format("DATE {}", text)}});
         expected = ask_plain(statement);
-        rows = try_run(statement);
+        rows = try_run(views_ + statement);
       }
       ++answered;
       EXPECT_EQ(rows.value_or(message_of(rows.status())), fmt::format(R"(["{}"])", expected))
@@ -209,14 +209,31 @@ class UnoptimizedTest : public DatabaseTest {
     EXPECT_GT(answered, count * 8 / 10);
   }
 
+  // From now on `samples` has the hours of two meters, of which none is withheld.
+  void show_bills_as_samples() {
+    std::vector<Write> writes;
+    for (int64_t step = 0; step < 8 * 24; ++step) {
+      const int64_t time_ns = (1'729'900'800 + step * 3600) * 1'000'000'000;
+      writes.push_back(whole("m,bay=1", time_ns, 100 + 3 * step + step % 3));
+      writes.push_back(whole("m,bay=2", time_ns, 100 + 2 * step + step % 2));
+    }
+    hold(std::move(writes));
+    views_ =
+        "WITH samples AS (SELECT source, db, key, measurement, tags, field, time, time_ns, "
+        "'integer' AS type, energy::DOUBLE AS value, energy::HUGEINT AS int_value, NULL::TEXT AS "
+        "text_value FROM energy('2024-10-26 01:00Z', '2024-11-02 01:00Z', step := '1 hour')) ";
+    ASSERT_EQ(run(views_ + "SELECT count(*), count(value) FROM samples"), "[672,672]");
+    for (const char* table : {"samples", "latest"}) copy(table);
+  }
+
  private:
   void copy(const char* table) {
-    const std::string rows =
-        run(fmt::format("SELECT source, key, measurement, tags['bay'], time_ns, type, value, "
-                        "int_value, text_value FROM {}",
-                        table));
+    const std::string rows = run(
+        views_ + fmt::format("SELECT source, key, measurement, tags['bay'], time_ns, type, value, "
+                             "int_value, text_value FROM {}",
+                             table));
     ask_plain(fmt::format(
-        "CREATE TABLE {} AS SELECT r->>0 AS source, r->>1 AS key, r->>2 AS measurement, "
+        "CREATE OR REPLACE TABLE {} AS SELECT r->>0 AS source, r->>1 AS key, r->>2 AS measurement, "
         "MAP {{'bay': r->>3}} AS tags, (r->>4)::BIGINT AS time_ns, make_timestamptz(time_ns // "
         "1000) AS time, "
         "r->>5 AS type, (r->>6)::DOUBLE AS value, (r->>7)::HUGEINT AS int_value, r->>8 AS "
@@ -225,6 +242,7 @@ class UnoptimizedTest : public DatabaseTest {
         table, rows));
   }
 
+  std::string views_;  // goes before each of Weir's statements
   duckdb::DuckDB plain_{nullptr};
   duckdb::Connection connection_{plain_};
 };
@@ -234,6 +252,13 @@ TEST_F(UnoptimizedTest, RandomStatementsGiveTheSameRows) { compare("<statement>"
 // A fault in one rewriting of an expression is too rare among those statements.
 TEST_F(UnoptimizedTest, RandomConditionsOnTimesPickTheSameRows) {
   compare("SELECT count(*) FROM samples WHERE <clock> <op> <time>", 1000);
+}
+
+// Aggregates of bills get further columns (withheld.h), which must change no answer.
+TEST_F(UnoptimizedTest, RandomStatementsOverBillsGiveTheSameRows) {
+  show_bills_as_samples();
+  compare("<statement>", 200);
+  compare("<windows>", 100);
 }
 
 TEST_F(UnoptimizedTest, RandomWindowsOverSeriesGiveTheSameRows) { compare("<windows>", 600); }

@@ -1,0 +1,364 @@
+#include "sql/pushdown/withheld.h"
+
+#include <duckdb/function/aggregate/distributive_function_utils.hpp>
+#include <duckdb/function/function_binder.hpp>
+#include <duckdb/optimizer/column_binding_replacer.hpp>
+#include <duckdb/planner/binder.hpp>
+#include <duckdb/planner/column_binding_map.hpp>
+#include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+#include <duckdb/planner/operator/list.hpp>
+#include <ranges>
+
+#include "sql/tables/scan_use.h"
+
+namespace weir {
+namespace {
+
+using namespace duckdb;
+using Plan = unique_ptr<LogicalOperator>;
+using Type = LogicalOperatorType;
+// Over a step's output: true in the rows where a withheld value went into some expression, and else
+// false or NULL. It is absent if that is never so.
+using Doubt = ExpressionPtr;
+
+Doubt doubt_in_column(idx_t table, idx_t column) {
+  return make_uniq<BoundColumnRefExpression>(LogicalType::BOOLEAN, ColumnBinding(table, column));
+}
+
+ExpressionPtr or_false(Doubt doubt) {
+  return doubt ? std::move(doubt) : make_uniq<BoundConstantExpression>(Value::BOOLEAN(false));
+}
+
+ExpressionPtr null_test(ExpressionType test, ExpressionPtr value) {
+  auto result = make_uniq<BoundOperatorExpression>(test, LogicalType::BOOLEAN);
+  result->children.push_back(std::move(value));
+  return result;
+}
+
+Doubt if_null(const Expression& value, Doubt doubt) {
+  if (!doubt) return nullptr;
+  return make_uniq<BoundConjunctionExpression>(
+      ExpressionType::CONJUNCTION_AND, std::move(doubt),
+      null_test(ExpressionType::OPERATOR_IS_NULL, value.Copy()));
+}
+
+Doubt either(Doubt one, Doubt other) {
+  if (!one || !other) return one ? std::move(one) : std::move(other);
+  return make_uniq<BoundConjunctionExpression>(ExpressionType::CONJUNCTION_OR, std::move(one),
+                                               std::move(other));
+}
+
+// The column that a scan may withhold, or "".
+std::string_view billed_column(LogicalOperator& step) {
+  const ScanUse* use = scan_use_of(step);
+  if (use == nullptr || !use->kind) return "";
+  if (std::holds_alternative<EnergyTotalScan>(*use->kind)) return "total";
+  return std::holds_alternative<EnergyScan>(*use->kind) ? "energy" : "";
+}
+
+template <class Visit>
+void for_all_steps(LogicalOperator& plan, const Visit& visit) {
+  visit(plan);
+  for (const Plan& child : plan.children) for_all_steps(*child, visit);
+}
+
+// Not one that counts rows, or picks one of them.
+bool computes_a_number(const std::string& name, const LogicalType& type) {
+  static constexpr std::array kOthers{"count", "regr_count", "approx_count", "arg",    "first",
+                                      "last",  "any_value",  "arbitrary",    "min_by", "max_by"};
+  return type.IsNumeric() &&
+         std::ranges::none_of(kOthers, [&](const char* other) { return name.starts_with(other); });
+}
+
+// Of an aggregate or a window function.
+vector<ExpressionPtr>& arguments_of(Expression& call) {
+  if (call.GetExpressionClass() == ExpressionClass::BOUND_WINDOW)
+    return call.Cast<BoundWindowExpression>().children;
+  return call.Cast<BoundAggregateExpression>().children;
+}
+
+bool skips_withheld_values(const Expression& call) {
+  const auto* window = dynamic_cast<const BoundWindowExpression*>(&call);
+  const AggregateFunction* function =
+      window != nullptr ? window->aggregate.get() : &call.Cast<BoundAggregateExpression>().function;
+  return function != nullptr && computes_a_number(function->name, call.return_type);
+}
+
+// Not `ntile` or `fill`, which could not be asked for a doubt instead.
+bool shows_its_argument(const Expression& call) {
+  return call.GetExpressionType() != ExpressionType::WINDOW_NTILE &&
+         call.GetExpressionType() != ExpressionType::WINDOW_FILL;
+}
+
+class Spreader {
+ public:
+  Spreader(Binder& binder, Plan& root) : binder_(binder), root_(root) {}
+
+  void spread(Plan& plan) {
+    for (Plan& child : plan->children) spread(child);
+    if (plan->type != Type::LOGICAL_AGGREGATE_AND_GROUP_BY && plan->type != Type::LOGICAL_WINDOW)
+      return;
+    Plan shown = projection_of(*plan);
+    const size_t calls = plan->expressions.size();
+    column_binding_map_t<Doubt> withheld;
+    for (size_t index = 0; index < calls; ++index) {
+      if (!skips_withheld_values(*plan->expressions[index])) continue;
+      Doubt doubt;
+      for (const ExpressionPtr& argument : arguments_of(*plan->expressions[index])) {
+        doubt = either(std::move(doubt), if_null(*argument, doubt_of(*argument, *plan)));
+      }
+      if (doubt)
+        withheld[{table_of_calls(*plan), index}] = add_call(*plan, index, std::move(doubt));
+    }
+    if (!withheld.empty()) withhold(plan, std::move(shown), withheld);
+  }
+
+ private:
+  static idx_t table_of_calls(LogicalOperator& step) {
+    return step.type == Type::LOGICAL_WINDOW ? step.Cast<LogicalWindow>().window_index
+                                             : step.Cast<LogicalAggregate>().aggregate_index;
+  }
+
+  // Of all that `step` gives now. It has no child yet.
+  Plan projection_of(LogicalOperator& step) {
+    step.ResolveOperatorTypes();
+    vector<ExpressionPtr> columns;
+    for (const ColumnBinding& column : step.GetColumnBindings()) {
+      columns.push_back(make_uniq<BoundColumnRefExpression>(step.types[columns.size()], column));
+    }
+    return make_uniq<LogicalProjection>(binder_.GenerateTableIndex(), std::move(columns));
+  }
+
+  // Puts `shown` on top of the plan, with NULL for each result that is withheld.
+  void withhold(Plan& plan, Plan shown, column_binding_map_t<Doubt>& withheld) {
+    ColumnBindingReplacer replacer;
+    const idx_t table = shown->Cast<LogicalProjection>().table_index;
+    for (idx_t index = 0; ExpressionPtr & column : shown->expressions) {
+      const ColumnBinding before = column->Cast<BoundColumnRefExpression>().binding;
+      replacer.replacement_bindings.emplace_back(before, ColumnBinding(table, index++));
+      if (!withheld.contains(before)) continue;
+      known_[before] = withheld[before]->Copy();
+      auto null = make_uniq<BoundConstantExpression>(Value(column->return_type));
+      column = make_uniq<BoundCaseExpression>(std::move(withheld[before]), std::move(null),
+                                              std::move(column));
+      withholding_.insert(column.get());
+    }
+    shown->AddChild(std::move(plan));
+    plan = std::move(shown);
+    replacer.stop_operator = plan.get();
+    replacer.VisitOperator(*root_);
+  }
+
+  unique_ptr<BoundAggregateExpression> in_any_row(Doubt doubt) {
+    vector<ExpressionPtr> argument;
+    argument.push_back(std::move(doubt));
+    return FunctionBinder(binder_).BindAggregateFunction(MaxFunction::GetFunction(),
+                                                         std::move(argument));
+  }
+
+  // Gives `step` another call, which says whether `doubt` holds in the rows that this one reads.
+  Doubt add_call(LogicalOperator& step, size_t index, Doubt doubt) {
+    ExpressionPtr copy = step.expressions[index]->Copy();
+    if (step.type != Type::LOGICAL_WINDOW) {
+      auto any = in_any_row(std::move(doubt));
+      any->filter = std::move(copy->Cast<BoundAggregateExpression>().filter);
+      copy = std::move(any);
+    } else if (auto& window = copy->Cast<BoundWindowExpression>(); window.aggregate) {
+      auto any = in_any_row(std::move(doubt));
+      window.aggregate = make_uniq<AggregateFunction>(any->function);
+      window.bind_info = std::move(any->bind_info);
+      window.children = std::move(any->children);
+      window.distinct = false;
+      window.arg_orders.clear();
+      window.alias = "max";
+    } else {  // as `lag`, it picks a row
+      window.children[0] = std::move(doubt);
+      window.default_expr = nullptr;
+    }
+    copy->return_type = LogicalType::BOOLEAN;
+    step.expressions.push_back(std::move(copy));
+    return doubt_in_column(table_of_calls(step), step.expressions.size() - 1);
+  }
+
+  // `expression` belongs to `step`, and the result is over the output of its child.
+  Doubt doubt_of(const Expression& expression, LogicalOperator& step) {
+    if (const auto* column = dynamic_cast<const BoundColumnRefExpression*>(&expression))
+      return doubt_of(column->binding, *step.children[0]);
+    const auto* choice = dynamic_cast<const BoundCaseExpression*>(&expression);
+    if (withholding_.contains(&expression)) return doubt_of(*choice->else_expr, step);
+    Doubt doubt;
+    if (choice == nullptr) {
+      ExpressionIterator::EnumerateChildren(expression, [&](const Expression& child) {
+        doubt = either(std::move(doubt), doubt_of(child, step));
+      });
+      return doubt;
+    }
+    // Only the branch that is taken counts. A condition chooses rows, as a WHERE does.
+    doubt = doubt_of(*choice->else_expr, step);
+    for (const BoundCaseCheck& check : choice->case_checks | std::views::reverse) {
+      Doubt then = doubt_of(*check.then_expr, step);
+      if (!then && !doubt) continue;
+      doubt = make_uniq<BoundCaseExpression>(check.when_expr->Copy(), or_false(std::move(then)),
+                                             or_false(std::move(doubt)));
+    }
+    return doubt;
+  }
+
+  // Of a column that `plan` gives. Steps that merely pass it on pass the result's columns on too.
+  Doubt doubt_of(ColumnBinding column, LogicalOperator& plan) {
+    if (!known_.contains(column)) {
+      LogicalOperator* maker = nullptr;
+      for_all_steps(plan, [&](LogicalOperator& step) {
+        if (std::ranges::count(step.GetTableIndex(), column.table_index) > 0) maker = &step;
+      });
+      Doubt doubt = maker != nullptr ? trace(column, *maker) : nullptr;
+      known_[column] = std::move(doubt);
+    }
+    return known_[column] ? known_[column]->Copy() : nullptr;
+  }
+
+  Doubt trace(ColumnBinding column, LogicalOperator& step) {
+    const idx_t index = column.column_index;
+    switch (step.type) {
+      case Type::LOGICAL_GET:
+        return of_scan(column, step.Cast<LogicalGet>());
+      case Type::LOGICAL_PROJECTION: {
+        Doubt doubt = doubt_of(*step.expressions[index], step);
+        if (!doubt) return nullptr;
+        step.expressions.push_back(std::move(doubt));
+        return doubt_in_column(column.table_index, step.expressions.size() - 1);
+      }
+      case Type::LOGICAL_UNNEST:
+        return doubt_of(*step.expressions[index], step);
+      case Type::LOGICAL_AGGREGATE_AND_GROUP_BY:
+        if (column.table_index == step.Cast<LogicalAggregate>().group_index)
+          return of_group(step.Cast<LogicalAggregate>(), index);
+        [[fallthrough]];
+      case Type::LOGICAL_WINDOW: {
+        if (column.table_index != table_of_calls(step)) return nullptr;
+        if (!shows_its_argument(*step.expressions[index])) return nullptr;
+        const vector<ExpressionPtr>& arguments = arguments_of(*step.expressions[index]);
+        Doubt doubt = arguments.empty() ? nullptr : doubt_of(*arguments[0], step);
+        return doubt ? add_call(step, index, std::move(doubt)) : nullptr;
+      }
+      case Type::LOGICAL_UNION:
+      case Type::LOGICAL_EXCEPT:
+      case Type::LOGICAL_INTERSECT:
+        if (!add_to_each(step.children, index)) return nullptr;
+        return doubt_in_column(column.table_index, step.Cast<LogicalSetOperation>().column_count++);
+      case Type::LOGICAL_CTE_REF:
+        return of_shared_query(step.Cast<LogicalCTERef>(), index);
+      // No further column can pass these, so each NULL counts that may have been withheld.
+      case Type::LOGICAL_DELIM_GET:
+        return is_correlated_with_a_doubt(step, index) ? where_null(column, step) : nullptr;
+      case Type::LOGICAL_PIVOT:
+      case Type::LOGICAL_RECURSIVE_CTE:
+        return takes_any_doubt(step) ? where_null(column, step) : nullptr;
+      default:
+        return nullptr;
+    }
+  }
+
+  static Doubt where_null(ColumnBinding column, LogicalOperator& step) {
+    step.ResolveOperatorTypes();
+    return null_test(ExpressionType::OPERATOR_IS_NULL,
+                     make_uniq<BoundColumnRefExpression>(step.types[column.column_index], column));
+  }
+
+  // `outer_values` gives a subquery those columns of the outer row that the nearest join lists.
+  bool is_correlated_with_a_doubt(LogicalOperator& outer_values, idx_t index) {
+    LogicalComparisonJoin* nearest = nullptr;
+    for_all_steps(*root_, [&](LogicalOperator& join) {
+      if (join.type != Type::LOGICAL_DELIM_JOIN) return;
+      for_all_steps(*join.children[1], [&](LogicalOperator& step) {
+        if (&step == &outer_values) nearest = &join.Cast<LogicalComparisonJoin>();
+      });
+    });
+    return nearest != nullptr && index < nearest->duplicate_eliminated_columns.size() &&
+           doubt_of(*nearest->duplicate_eliminated_columns[index], *nearest);
+  }
+
+  bool takes_any_doubt(LogicalOperator& step) {
+    return std::ranges::any_of(step.children, [&](Plan& child) {
+      return std::ranges::any_of(cover(child).expressions, [&](const ExpressionPtr& column) {
+        return doubt_of(*column, *child) != nullptr;
+      });
+    });
+  }
+
+  // Puts a projection on top, so that further columns below it change no column's place.
+  LogicalOperator& cover(Plan& plan) {
+    Plan top = projection_of(*plan);
+    top->AddChild(std::move(plan));
+    return *(plan = std::move(top));
+  }
+
+  // Where an outer join has no row of the scan, `source` is NULL too.
+  static Doubt of_scan(ColumnBinding column, LogicalGet& get) {
+    const std::string_view billed = billed_column(get);
+    if (billed.empty()) return nullptr;
+    const ScanColumn& read =
+        scan_use_of(get)->columns.at(get.GetColumnIds()[column.column_index].GetPrimaryIndex());
+    if (read.name != billed) return nullptr;
+    auto source = make_uniq<BoundColumnRefExpression>(
+        LogicalType::VARCHAR, read_column(get, static_cast<idx_t>(NameColumn::source)));
+    return if_null(BoundColumnRefExpression(type_of(read), column),
+                   null_test(ExpressionType::OPERATOR_IS_NOT_NULL, std::move(source)));
+  }
+
+  Doubt of_group(LogicalAggregate& aggregate, idx_t index) {
+    Doubt doubt = doubt_of(*aggregate.groups[index], aggregate);
+    if (!doubt) return nullptr;
+    aggregate.expressions.push_back(in_any_row(std::move(doubt)));
+    return doubt_in_column(aggregate.aggregate_index, aggregate.expressions.size() - 1);
+  }
+
+  // For plans whose columns count by their places. If any has a doubt, each gets it as its last.
+  bool add_to_each(std::span<Plan> plans, idx_t index) {
+    std::vector<Doubt> doubts;
+    for (Plan& plan : plans) {
+      cover(plan);
+      doubts.push_back(doubt_of(*plan->expressions[index], *plan));
+    }
+    if (std::ranges::all_of(doubts, [](const Doubt& doubt) { return !doubt; })) return false;
+    for (size_t one = 0; one < plans.size(); ++one) {
+      plans[one]->expressions.push_back(or_false(std::move(doubts[one])));
+    }
+    return true;
+  }
+
+  // Every use of the query gets the further column.
+  Doubt of_shared_query(LogicalCTERef& use, idx_t index) {
+    LogicalMaterializedCTE* shared = nullptr;
+    for_all_steps(*root_, [&](LogicalOperator& step) {
+      auto* query = dynamic_cast<LogicalMaterializedCTE*>(&step);
+      if (query != nullptr && query->table_index == use.cte_index) shared = query;
+    });
+    if (shared == nullptr || !add_to_each(std::span(shared->children).first(1), index))
+      return nullptr;
+    for_all_steps(*root_, [&](LogicalOperator& step) {
+      auto* each = dynamic_cast<LogicalCTERef*>(&step);
+      if (each == nullptr || each->cte_index != use.cte_index) return;
+      each->chunk_types.emplace_back(LogicalType::BOOLEAN);
+      each->bound_columns.emplace_back("doubt");
+    });
+    ++shared->column_count;
+    return doubt_in_column(use.table_index, use.chunk_types.size() - 1);
+  }
+
+  Binder& binder_;
+  Plan& root_;
+  column_binding_map_t<Doubt> known_;
+  std::set<const Expression*> withholding_;  // the CASEs that `withhold` has made
+};
+
+}  // namespace
+
+void spread_withheld_values(Binder& binder, Plan& plan) {
+  bool bills = false;
+  for_all_steps(*plan, [&](LogicalOperator& step) { bills |= !billed_column(step).empty(); });
+  if (bills) Spreader(binder, plan).spread(plan);
+}
+
+}  // namespace weir
