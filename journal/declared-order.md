@@ -34,10 +34,11 @@ It is stored in the field that 0.4.1 used for its estimate, so the store did not
 
 ## What it gains
 
-About 250 lines of dating are gone, with four time constants, the vote, and the state that each head kept of its files' pace. A ruling no longer waits for up to a minute to see whether files keep pace.
+The replicas' code lost about 200 lines, with its dating, the vote, and the state that each head kept of its files' pace. The command gained as many, for parsing, naming histories and its refusals. A ruling no longer waits for up to a minute to see whether files keep pace.
 The three wrong cases now have tests that pass.
 
-The simulator's operator declares what happened, and gives `--until` if the plants' clocks are right. Its checks are unchanged.
+The simulator's operator declares what happened, and gives `--until` if the plants' clocks are right. Its checks are unchanged, and 900 worlds of forks passed.
+A planted bug that ignores `--until` fails 15 of 30 seeds of the story `late_ruling`, and one that ignores `beside` fails 5 of 200.
 
 ## What is left
 

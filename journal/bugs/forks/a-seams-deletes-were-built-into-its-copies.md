@@ -7,6 +7,8 @@ The feed reads before and after each delete, and so rewrote the file twice for e
 
 **Fix.** The copy depends only on the earlier eras. Readers apply the seam's deletes to its own rows, as they do to the runs that it goes on from.
 
+**Gain.** On a busy machine, listing 8,600 changes took 0.09 to 0.14 s in six runs, against 1.0 to 1.2 s in three runs of release 0.4.1 beside them.
+
 **Cost.** At an old mark, `corrections` now lists those rows too. Breaks of release 0.3.0 and earlier keep a copy for each position.
 
 **Tests.** `Seam.ListingItsDeletesMakesNoFurtherCopyOfAFile`, `AdmittedRuns.TheirOwnDeletesEraseNoCorrection`, and `SeamModel`, which compares reads and changes with a plain list.
