@@ -131,7 +131,7 @@ std::vector<SpanPtr> sealed_spans() {
 std::vector<Packet> make_packets() {
   constexpr uint32_t kShardBytes = 64;
   const auto stream = std::make_shared<Stream>(Stream{1});
-  Slice mix{.stream = 1, .column = {uint64_t{4} * kShardBytes, 0, kShardBytes}};
+  Slice mix{.stream = 1, .column = {uint64_t{2} * kShardBytes, 0, kShardBytes}};
   for (const SpanPtr& span : sealed_spans()) {
     stream->spans.push_back(std::make_shared<StreamSpan>(span, stream->extent().to));
     mix.spans.push_back(stream->spans.back()->placed());
@@ -161,8 +161,10 @@ fake::Disk::Image make_spool() {
   WindowSolver solver(machine.disk, shelf, "/spool", 1 << 20);
   WEIR_CHECK(solver.recover().ok());
   // The first span is whole, the second is begun, and the mixes wait.
-  for (const Packet& packet : std::span(packets()).first(packets().size() / 2 + 2)) {
+  for (const Packet& packet : packets()) {
     WEIR_CHECK(solver.add(packet.label, *packet.bytes).ok());
+    const Slice& slice = *packet.label.slice;
+    if (!slice.is_mix() && slice.spans[0].offset > 0) break;
   }
   while (solver.has_work()) solver.solve(UINT64_MAX);
   solver.tidy([](const SpanId&) { return true; }, {});
