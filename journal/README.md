@@ -14,6 +14,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [Running the stages of CI side by side](ci-side-by-side.md)
 - [Reading the code against what it relies on](spec-check.md)
 - [Using it from the manual](first-use.md)
+- [What the manual leaves out](fine-print.md)
 
 ## The plant
 
