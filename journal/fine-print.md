@@ -170,3 +170,127 @@ If you restore the same backup again, the machines need the list again, and refu
 
 The office ignores the list if a quorum of its nodes has survived, or was restored with their notes and no list. Fewer
 nodes may have missed a revocation, so otherwise everything that the list does not name is revoked, whichever node comes back later. A node with a list counts as down until it has heard enough of the others to tell which case applies.
+
+## Retention
+
+`weir retention --confirm` returns once the change is in the site's log and two nodes follow it. The act is audited, with the count of rows.
+
+| Case | What happens |
+|---|---|
+| While a change waits | the old retention goes on. If the change also lengthens something, nothing more expires |
+| No two running nodes agree | nothing more expires until two do. A node that hears no peer expires nothing either |
+| The plant, or the office's directory, has no leader | nothing more expires, and no change counts, until it has one |
+| `sources.NAME.retention` is set for a name that is not enrolled | it may be a typo, so the node raises `retention_without_source`. Until you enrol the name or remove the setting, nothing expires in any chain that this setting would keep for longer, and no change to such a chain can be confirmed |
+| The chain has no rows yet | any setting counts as soon as all three nodes have said that they have none |
+| A new or rewritten pattern | counts as shortening if its length is below that of any rule that it might override |
+| A node restarts, or comes back with an old or empty disk | it learns what has expired before it answers |
+| A node is paused, or its machine suspended | it expires the rows that it catches up on only once a second node, with the same setting, has them too |
+| The whole office has been restored | every retention waits, since nothing can tell the old setting from a typo. Confirm it at once, because the alarm comes only when rows are that old. Until then, a query is refused if it reaches rows that are older than the setting |
+| `plant.retention` is below `budget.outage` | the budget counts as the retention, so shortening that waits too |
+
+A pattern counts characters, so `v?rme` matches `värme`, and `v??rme` does not. Release 0.4.0 also matched by bytes, so that `[ÅÄ]*` matched `Örebro`. A rule keeps that meaning until you have confirmed the retention again. Only a pattern with `?`, or with `!`, `^`, a class or a letter outside ASCII in brackets, asks for that. A node refuses a pattern that can match nothing, such as one with tags out of order. It also refuses a rule that follows one for all series, and a length such as
+`18m`, which is minutes and may have been meant as months.
+
+`trend` goes on giving the answers that it gave from the rows. Some quarter hours cannot be summed up: those that a late write, a repeated request or a delete has touched, and those with
+many silences, or with values such as NaN. The rule keeps their samples, and a few more on each side, for `trend` alone. So a series that has such values all the time frees little space.
+
+A trend with a declared quality or an alias needs raw rows of the sensor, of its former names and of the quality, back to the values that were in force at its start.
+For everything but `trend`, the rows have simply expired. Samples that were stamped over 26 hours ahead are not kept.
+
+These rollups lie inside the files that lost the rows, so repairs, moves, backups and the cold store carry them. Adding `+rollups` brings nothing back.
+
+Any change that keeps some rollups for less time must be confirmed, such as removing `+rollups`, removing the whole rule, or shortening the longest length.
+
+A plant that gets no writes reports its running time every ten minutes.
+
+The rows of a retired source also age by the time for which the office has run since the source's last row came. A restart of a node can leave up to an hour of that uncounted, and before the retirement all of it.
+The last seal of such a source is hidden when it expires, but stays on the disks.
+
+Queries leave a row out once the site's log says that it has expired. The log says so at intervals of a 64th of the retention, but of at least a second and at most an hour. Each replica then erases the row in its own time.
+
+A file expires with its newest write. So a row may stay a seventh longer than asked, or one seal if
+that is more, but never goes early. After you shorten a retention, the existing files may each hold up to 512 seals, so their rows can stay longer. The oldest files go first, so an expired correction cannot bring back the
+value that it replaced. Replayed files revive nothing. Series names, deletions and audit events never
+
+Rows expire in the order of their writing, so one that is left may depend on one that has gone. Call a sample **back-filled** if its series has expired rows, and it is stamped before the last of the expired writes was made.
+Weir gives no number that such a loss may have changed:
+
+| What has expired | Then |
+|---|---|
+| perhaps samples after a back-filled one | `latest`, and `values_at` for a later instant, give NULL for its value, with a notice unless you named a `quality`. With a `hold`, `trend` gives no mean where it counts. In a bill, a silence after it is `suspect`, and so is a step of over two days |
+| a field `valid` or `Quality` that `trend` heeds by itself | a bucket in which a sample without that mark counts has no means and no extremes, and its `reason` names the field. A back-filled mark vouches only for a sample of its own time, also if you declared the field |
+| perhaps rows of a `quality` that you name, after a back-filled one | that row vouches only for a sample of its own time. For others, `values_at` and `read_latest` give NULL, and `read_samples` leaves them out, as if that row had expired too. It says so in a notice at any source where rows have expired, whether or not it has left one out. So write the quality with each sample of a load of history |
+| a meter's quality that was in force | its readings have `unknown_quality` until the next quality that is not back-filled or has their own time, or `bad_quality` if that is declared. An expired field `valid` counts as a quality even if it held numbers, since types expire with their rows |
+| its earlier serial numbers | the eight days before the first number that is left have the flag `exchange` |
+| its serial number, by a shorter rule than the register's | all readings up to the last of those writes have that flag |
+
+A query as of a mark is refused if retention has erased anything
+since the mark was taken, and the query reaches into what is gone. It is also refused for rows that had expired at the mark and are there now, as
+after a restore or at the other site. For a series, that is:
+
+- all timestamps up to 26 hours after its last erased write, and later by any time for which the plant has since been off;
+- the timestamps of its erased samples that were stamped further ahead, such as forecasts, and all between them.
+
+If a series was first named in a gap that was given up, and its first row after that is erased, a mark from near that row is refused for it at all times.
+
+## A plant node
+
+The status also has `term`, which rises with each election; `rows`, which counts rewrites too; and `refused_writes` and `refused_lines`, summed over the running nodes since each started.
+After `weir replace`, the survivors use the new address until their configs change. The command also works on a node that waits at its gate. A node whose data folder is another plant's is ignored, and stops with `log_diverged`.
+An outbox that all nodes share moves no lead. If a server refuses every node, each is tried once, and again after an hour.
+
+| The link | Needs a file for |
+|---|---|
+| works | about 8 h 30 min of sending, until it has finished repeating the file |
+| is too small | up to 25 h 20 min |
+| takes nothing | 8 h 20 min of the stall |
+| has a backlog that does not end | 16 h 20 min |
+
+Time in which the plant has no leader does not count.
+
+Back-fills are also held when under half of the reserve is free. At most a tenth of the room is kept for lighter writers, besides what the next seal needs.
+If two disks have under 16 KiB free, or one has while another node is down, queries write nothing to the log: they take 0.3 s more, and `complete_through` stands still at the plant.
+When the node that keeps most dies, queries get 503 for up to 3 s.
+
+A query is refused if it reaches back to the time of the latest dropped sample. If that sample was stamped over 5 s ahead of its writing, as a forecast is, this holds for its own series only.
+
+A node with stranded files that needs room keeps as much history on the plant as it can:
+
+- It first drops files that its peers also have, and that the link has finished with. Those are then on two nodes only.
+- It drops the oldest stranded files to make room for what the link still needs.
+- If it has more room than its peers, by at least the size of the stranded files, it also drops those before any newer file that no other node has.
+
+A running node drops a damaged last copy once that is its oldest file. Its data folder holds:
+
+| | |
+|---|---|
+| `log/` | the replicated log: what was written in about the last minute. Up to 96 MiB of used files are kept to be written over, while 2 GiB are free |
+| `store/` | the sealed files, and the series' names |
+| `addresses` | what the config said of each replaced node, when this one heard of the replacement |
+| `unaudited` | a `weir replace` or `weir override` that waits for a leader to be audited |
+| `headroom` | 16 MiB that are held back for a full disk |
+| `checkpoint` | how far the log may be trimmed; the sender's place, tokens and replaced addresses |
+
+A write reaches the third node's disk within about 0.2 s.
+
+## Writes
+
+The precisions `n` and `u` work too. Once a write has waited 4 s at a node that is cut off, that node refuses later ones at once.
+A ticket may be refused from nine tenths of its life on. One that runs out while its request waits gets 503.
+Telegraf's `influxdb_v2` output halves a batch that is too large, and each pick of a hanging node costs it 5 s.
+Its older output gets 503, not 401, for an unknown token at a node that is not in step with the others. Its batches are saved whole, except for a line whose new names alone take over 16 MiB.
+Of the 60 MiB for bodies, those over 1 MiB may take 48, and those over 4 MiB are saved one at a time. A series that had expired counts against `plant.series_max` from the minute after it is written again.
+
+- Lines may begin with a byte order mark and end in CRLF, and a stray quote costs only its own line. But if the missing quote stands in a later line that makes no sense by itself, all between is refused as one faulty text, and each of its rows counts as dropped. The one exception is 17 sound lines in a row, some with strings, before a faulty line that has an `=`: those are a batch, and are saved. As in InfluxDB, a text may have bare quotes around a word.
+
+A node asks its peers before it refuses a line for these limits, and answers 503 if it cannot. For new series, the limit is exact. If several requests compete for the last room, on any nodes, those that come too
+late get 503 and save nothing. When they are sent again, their lines of known series are saved, and those of new series are refused.
+
+`--db` may be a bucket's name, so `scada/autogen` means the db `scada`, unless a db really is called `scada/autogen`. If neither db has a matching series, the delete is refused as unclear.
+Then write `scada` for the first, or `scada/autogen/` for the second.
+
+Give times in RFC 3339 or in nanoseconds. `--from 0` is the start of 1970. Any other number that would put the start before 1980 and the end after it is refused, since you probably meant a year, a date or another unit.
+
+A delete has the same life as a write: that of its ticket, or else 4 s from its arrival. If the count takes over a second, the delete is saved first, and the audit says "at least".
+`weir delete` never sends a delete again whose answer was lost. It fails, and the table `audit` says whether the delete was saved.
+It also gives each delete a random id, in the header `Weir-Request`. A request whose id is in the audit already gets 409, and of two copies that are under way with one ticket, one gets 503, so a proxy that repeats it hides no later write.
