@@ -294,3 +294,147 @@ Give times in RFC 3339 or in nanoseconds. `--from 0` is the start of 1970. Any o
 A delete has the same life as a write: that of its ticket, or else 4 s from its arrival. If the count takes over a second, the delete is saved first, and the audit says "at least".
 `weir delete` never sends a delete again whose answer was lost. It fails, and the table `audit` says whether the delete was saved.
 It also gives each delete a random id, in the header `Weir-Request`. A request whose id is in the audit already gets 409, and of two copies that are under way with one ticket, one gets 503, so a proxy that repeats it hides no later write.
+
+## PostgreSQL's dialect
+
+With asyncpg, a parameter gets its type from its first use, or is `numeric` if it is used with several types of number.
+
+| | Here, as in PostgreSQL | Over HTTP |
+|---|---|---|
+| names without quotes | are folded to lower case | keep their case |
+| a column without an alias | is called `count`, `time` for `time::date`, or `?column?` | is called by its text |
+| a name that both a column and an item of the select list have | means the item in `ORDER BY`, and the column elsewhere. Case counts | often means the item |
+| `/` of two integers | drops the fraction: `7 / 2` is 3. `int_value`, `energy` and `total` are `numeric`, so `energy / 1000` keeps its own | 3.5 |
+| any other quotient, a mean or a literal such as `1e3` of exact numbers | `numeric` | a float |
+| `/` or `%` by zero | an error | infinity, or NULL |
+| the type `float` | eight bytes | four |
+| `round(2.5::float)` | 2 | 3 |
+| a float cast to `numeric` | its first 15 digits | the fewest digits that read back the same |
+| the text of a float, or of a boolean in `concat` | `3`, `1e+15`, `t` | `3.0`, `1000000000000000.0`, `true` |
+| NULLs in `ORDER BY ... DESC` | first | last |
+| NULLs in rows that are compared | give NULL, unless the rest decides | equal each other |
+| `b IS NULL` of a table's whole row | asks about each column | asks whether an outer join found the row |
+| `extract`, and `date_part` | `numeric`, and a float. Seconds keep their fraction | mostly integers |
+| `date_trunc` of a timestamp, and of a date | a timestamp, and an instant | a date, for a day or more |
+| a text with a time of day, compared with a date | loses the time of day | refused |
+| `generate_series` in a select list | rows | a list |
+| `generate_series` of dates, in a session with a zone | instants | timestamps |
+| `x` in `FROM generate_series(...) x` or `FROM unnest(...) x` | the value | a row that holds it |
+| `~`, `!~` | match any part of the text. `~*` and `!~*` ignore case on both | match the whole |
+| `SIMILAR TO` | `%` and `_` are wildcards | takes a regular expression |
+| `\_`, `\%` and `\\` in a `LIKE` pattern | escapes | no escapes |
+| `\w`, `\s`, `[[:alpha:]]` and their kin | know all of Unicode, as under the locale C.UTF-8 | know only ASCII |
+| `trim`, `ltrim`, `rtrim` | remove only spaces | also remove no-break spaces |
+| `regexp_replace` | takes the longest match, which `\&` stands for | takes the first |
+| a cast to `varchar(3)` | cuts the text | keeps it whole |
+| `substr` from a position below 1 | begins before the text | counts from the end |
+| `format` | fills in `%s` | fills in `{}` |
+| `'{a,b}'` in `= ANY` or `<> ALL`, or cast as in `'{1,2}'::int[]` | an array of one dimension. Elsewhere it needs the cast | an error: write `['a', 'b']` |
+| an array that is empty or NULL, in `\|\|`, `@>`, `<@`, `array_length`, `array_to_string` and `string_to_array` | as PostgreSQL documents them | as DuckDB does |
+| `->`, `->>`, and `#>` or `#>>` with a literal path | JSON's operators | `->` also makes a lambda |
+| `tags::text` | JSON | `{bay=7}` |
+
+| Form | Write |
+|---|---|
+| a name that could mean two columns, such as `"Time"` and `time` of one subquery | other aliases |
+| a key that is empty, is `*`, or begins with `/` or `$`, after `->` or `->>` | `#>> '{/a}'` |
+| a lambda with `->` | `lambda x: x + 1` |
+| `//` of anything but integers | `floor(a / b)` |
+| a row with a NULL in it, in `NOT IN (SELECT ...)` or where the value of `IN` is used | `EXISTS` |
+| a date `AT TIME ZONE z` | `day::timestamp AT TIME ZONE z`, for midnight in z |
+| `date_trunc` to a century or millennium | `make_date` |
+| a negative index of an array | `list_extract` or `list_slice` |
+| the text of an array or a row | `array_to_string` or `to_json` |
+| a cast to `char(n)` that would need blanks | `varchar(n)` |
+| `regexp_matches` in a select list, and `substring(text FROM 'pattern')` | `~` or `regexp_extract` |
+| `\b`, `\B`, `\x` or `(?m)` in a regular expression, `\W` or `\S` in brackets, and what RE2 lacks | the characters themselves |
+| `regexp_replace` with a pattern from a row, a lazy quantifier beside another, `g` and an empty match, or `\1` beside alternatives that may overlap | a plainer pattern |
+| `.*` or `.+` in `SIMILAR TO` | `~` |
+| `%I`, `%L` or a width in `format` | `%s` |
+
+- **A `numeric` has at most 38 digits.** A cast to a bare `numeric` keeps 18 decimals. A quotient, and what is computed from one, keeps 20, so from 0.0001 up it has all the digits that PostgreSQL gives. Such numbers come without trailing zeros.
+  - Further decimals are rounded away. But Weir refuses a quotient or a product of constants that would keep under nine digits, a cast that would leave a parameter or another constant so few, unless `round` or `trunc` takes them off at once, and a cast that would round a literal.
+  - It also refuses a result that has too many digits before the point, or a number that is compared with one and has too many: `time_ns / 1000.0` fits, and `time_ns / 1.0` does not.
+
+In `to_char`, a number must fit its format. A text that is read may end early. `TimeZone` takes an IANA name, or an offset as JDBC spells it, where `GMT-05:45` lies east. A rollback undoes `SET`.
+A setting is at most 1 KiB, and the `NULL` text of `COPY` 64 bytes. All 128-bit and unsigned 64-bit integers are `numeric`.
+
+## The sensor catalog
+
+A series takes all four `alias` columns from one rule. Each `*` of an alias's pattern matches as little as it can. To rename a tag that is not a key's last, use a pattern such as `*,bay=north,*`.
+
+- **Nothing is billed twice.** Once the new series exists, the former one's energy is NULL, with the flag `renamed`. That holds for every period that begins before `alias_until`, and for all periods if you gave none. So ask by the present name, also about the past.
+- After `alias_until`, the former name is billed again only if it shows another register. Weir compares the two at the period's start, middle and end.
+- A total is NULL, with the flag `ambiguous`, if it needs a former name that the rules give to two meters. So is that of a former name which shows another register, if there is no `alias_until`.
+- The rules of the present name hold throughout. Each reading goes by the quality under its own name. Serial numbers and amendments count under all names.
+- A bill is refused until the former name's source has delivered its part of the period, and a trend has no value in what is still to come. Retire a source that has closed.
+- A query is refused if it needs a source that is not enrolled, or is outside the token's scope.
+
+An import is refused while so many office nodes are down that they could answer queries by themselves, with the old catalog. If the network splits during an import,
+the nodes that have the new catalog answer 503 until enough others have it.
+
+A file has at most 64 MiB and a million rules, and a cell 4,096 bytes. The office stores only the rules that each import changes, compressed, and up to 24 MiB of those in all:
+some millions of rules. Beyond that it refuses a large import, but keeps 4 MiB for those that change up to 4 KiB, and another 4 MiB for amendments.
+
+Before the copy, it refuses a mark whose version it lacks, and names that version.
+
+| The series | Its draft |
+|---|---|
+| is polled | `hold` of three periods, so that an outage lowers `coverage` |
+| is a state that reports its changes, such as a breaker or a tap changer | `hold` of `forever` |
+| reports unevenly, as with a deadband | `hold` of twice its longest usual silence. A silence that has happened only once does not count as usual |
+| is a register that often stands still | `rests` of 1.5 times its longest usual standstill, and `energy_max` if it then starts with a burst |
+| has rolled over at a power of ten, or at 16 or 32 bits | `modulus` |
+| stood still and then caught up, or stood still for far longer than usual | a note with the times. Those standstills do not count toward `rests` |
+| catches up after standstills that are shorter than its usual rests, or after most of them; or rises only after standstills of equal length | no `rests`, since that would let a freeze pass for a rest. A note gives the value to declare if the meter is sound |
+
+It reads each series' newest samples: about 4,000 of a steadily polled one, 100,000 of an uneven one, and two million of a register. Each substation has the time limit of one query.
+Twenty or more series of one measurement and field share a rule if all get the same, and its pattern matches no other field. `suggest_sensors()` gives the drafts as a table, so that a query can pick some series.
+
+No draft can tell a sensor that has died for less than its `hold` from a steady one, nor a rest from a freeze after which the register does not catch up. `suggest` drafts no `fillers`.
+
+## The change feed
+
+Samples that were saved within one tick come in order of time. `--cursor` is refused if the output is a network socket, which does not tell what has been read.
+`--since now` asks every source once, for its place. If that fails, the feed begins without those that `--where` leaves out, and is refused if one of them later passes the condition.
+The command turns to another node after 4 s of silence. If no node answers, it gives up after 10 s at its start, and after a minute with `--once`. Otherwise it tries for ever.
+
+A statement reads the stored files between its two marks, and looks up any deleted samples. The newest minute comes from memory. An older file may hold an hour, and the first statement that reaches it reads all of it.
+Later ones read only the blocks that hold their rows, each of up to 8,192 samples of a series. So go through old history in steps of tens of millions of rows.
+
+`weir follow` cuts such a range to the condition's bounds on the time. It counts any other test of the time, such as `month(time) = 10`, as passed.
+
+A delete in a seam spares some samples of its range. If it also reaches expired ones, the changes are refused as expired.
+
+## Bills
+
+At a roll-over, a zero is a reading if its neighbours are at most ten of the last digit apart. A meter's peak is its third-highest load, so one with under three rises has none.
+A standstill is no rest if it begins or ends with a fall or a leap, except that a meter with a new serial number may begin with one.
+A frozen value's repeats must be deleted before the true reading is written, or that reading would pass for a glitch among them.
+
+After a freeze, the register may be catching up, so its readings are too low. Weir looks for steps soon after the standstill that are over a quarter faster than the load before it.
+The catch-up lasts until the last such step.
+
+A register that is polled faster than it changes repeats every value. Such a brief repeat is no standstill. It must be over within a minute (or `tolerance`, if less),
+and either last as long as the meter's values usually do, or end with the meter's least rise.
+
+A week with a `suspect` step is judged again with half a year on each side, or 65,536 readings. A verdict can change as later readings arrive,
+as when a standstill outlasts `rests`.
+
+Weir reads further, up to a year, on a side where the register has changed under 16 times.
+
+| | |
+|---|---|
+| The peak | A rise counts as spread over the time since the register last changed, so neither a coarse last digit nor a value that froze and caught up raises the peak. Through a silence, the meter may have run at 1.5 times its peak. A rise of ten of the last digit always passes |
+| A glitch | It may last for any time. But wild readings that rise more than three times look like another meter, and are no glitch. The first three rises after a fall or a leap are `suspect` until a fourth shows that they were no glitch. So are the few readings between a silence and a leap, if all fits without them |
+| A brief repeat | It is compared with the last eight changes: it may last 1.5 times their median gap, or end with 1.25 times their least rise |
+| A catch-up | The load before a standstill is that of its last eight steps. Faster steps are looked for in the next 64 readings, or in four times the standstill's length if that is more. The newest reading is in doubt if the one before it is |
+
+An exchange lies between the last sample of the old serial number and the first of the new, and at most eight days before that.
+If the register falls or leaps just once in that time, only that step and any silence get the flag `exchange`. Otherwise all of that time does.
+After that step, a zero or an unchanging value may mean that no meter is connected, so it is flagged too, until the new number is read.
+A meter's first serial number counts as an exchange only if it ends a silence, or if earlier ones have expired.
+
+`written_at`, `corrected_at` and `deleted_at` are by the plant's clock. Writing the same value again
+is no correction. A correction stays listed after its sample is deleted. If you then write another value, that is listed as a correction of
+the deleted one. `weir delete` at the plant deletes a range, after a dry run.
