@@ -5,6 +5,37 @@ With all confirmation removed a query still cost 1 to 3 ms, so a cheaper way to 
 
 The targets were 35,000 short queries a second on six nodes and five cores, which is about 140 CPU-µs each; a trend for 0.3 ms; and 1,000 chains at most 20% dearer than 14.
 
+## Results
+
+**The 35,000 are missed.** The trend's target is met only in a large crowd, or without the confirmation. `bench/short_queries.py latest rows trend --seconds 3` ran on a quiet machine, with six nodes on five cores and 14 chains.
+Each figure is the median of three runs, in turn with 25ec46c1. The last column is a throw-away patch, not committed, that reuses points for 0.2 s. It breaks rule 4, and shows what is left if confirming is free.
+
+| Queries a second; CPU-µs each | Users | 25ec46c1 | 0b03f454 | Without confirming |
+|---|---|---|---|---|
+| `latest`, no source | 48 | 3,518; 1,445 | 6,524; 730 | 21,679; 240 |
+| | 504 | 3,821; 1,334 | 18,828; 264 | 26,292; 193 |
+| A minute's rows, no source | 48 | 2,973; 1,694 | 6,873; 726 | 22,293; 247 |
+| | 504 | 2,962; 1,740 | 18,614; 274 | 23,990; 230 |
+| The same with its source | 48 | 3,692; 1,454 | 7,840; 716 | 22,313; 249 |
+| | 504 | 2,545; 2,071 | 13,301; 396 | 23,997; 236 |
+| `trend`, no source | 48 | 1,247; 4,169 | 6,605; 756 | 18,036; 290 |
+| | 504 | 819; 6,186 | 15,673; 320 | 20,143; 257 |
+
+The runs of the two new programs lay within 21% of these, and those of the old one up to 53% away. With 504 users and no source, p99 fell from between 161 and 2,634 ms to between 45 and 57.
+
+A lone query gains little, since it pays for a whole round and one more exchange. At 200 a second on a busy machine, one run of `bench/small_query.py`'s trial gave 1.93 and 1.77 CPU-ms for JSON, 2.47 and 1.61 prepared on PostgreSQL's port, and 1.99 and 1.72 for Arrow, with 22 context switches before and after.
+
+`small_bench` times the asking node's own part, with no network, store or confirmation: 23 CPU-µs with 14 chains, and 32 with 1,000. Those 9 are 4% of a whole query. A real office of 1,000 chains was not run.
+
+| Where the rest goes, for a minute's rows with 48 users | CPU-µs | By |
+|---|---|---|
+| The pins and the roll call, which a few statements share | 480 | the difference of the last two columns |
+| The kernel: half for waking threads, and half for sockets and other calls | 85 | shares of a profile of `latest` and `trend` on a busy machine, here and below |
+| The C library, over half of it for `malloc` and `free` | 50 |  |
+| Weir's own code and its other libraries, in which no function has 1%: HTTP, the token, the access log, the visit's records and the scan | 110 |  |
+
+The changes were not timed one by one on the quiet machine. On the busy one the load varied more than the cache, the trend's search or the access log's batching could show.
+
 ## Who reads the statement
 
 | Option | For | Against |
@@ -36,7 +67,7 @@ The index needs each chain's confirmed count of series, or it could miss a new o
 A chain that is not live is told of in the notices even without a matching series, since that may be yet to arrive. Its point has its status, so that costs no visit.
 
 A visit's budget is processor time. With the former 5 ms by the clock, a busy machine would have found every scan long, and sent it to a worker that costs ten times as much.
-For the same reason a holder that fails makes its statements survey again. At first they went to workers, and one run under load had answers of 3.4 s while those started.
+For the same reason a holder that fails makes its statements survey again. At first they went to workers, which is the likely cause of answers that took 3.4 s in one run on a busy machine.
 
 ## Recent rows
 
@@ -73,4 +104,4 @@ Refusing by the queue's length alone would have failed crowds that succeed today
 3. Let the index's coverage go by ruling and `registered`. Today it goes by `catalog_id` and `series_count`, which after a lineage break are each replica's own, so a change of holder fetches all names again.
 4. Pass the barrier once in `PooledSession`, before either path, and give the worker the points. Its pins become reads at a point, and `JoinSurveyRequest` a plain visit.
 5. Delete `pin_barrier`, `is_stuck`, `SourcesRollCall`, `shared_pins`, `pinning`, `hurry.h`, `slow_sources` and the waiting half of `impatience.h`. A plant still pins, and its nodes must still understand requests 0 to 7 and 10.
-6. Then the hand-overs between threads are the limit. Scan a local chain on the connection's own thread, once a hung disk can be told without a second one.
+6. That leaves about 240 CPU-µs and the board's own barrier, against 140. Next, scan a local chain on the connection's own thread, which needs another way to leave a hung disk; give a visit a record of its own in place of `PinRequest` and `PinReply`; and serve connections from one polling thread for each core.
