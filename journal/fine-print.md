@@ -438,3 +438,100 @@ A meter's first serial number counts as an exchange only if it ends a silence, o
 `written_at`, `corrected_at` and `deleted_at` are by the plant's clock. Writing the same value again
 is no correction. A correction stays listed after its sample is deleted. If you then write another value, that is listed as a correction of
 the deleted one. `weir delete` at the plant deletes a range, after a dry run.
+
+## The relay and the generator
+
+On a disk under 10 GB, the demo's load stops when under a fifth is free. `--second-office` implies `--gateways`, and adds `second_office` to `cluster.json`; `--diodes 2` adds `second_relay`.
+
+| Route | Role | Meaning |
+|---|---|---|
+| `PUT /files/NAME` | write | takes a file of up to 128 MiB: 204, or 503 in a stall or after 2 s behind a cap |
+| `POST /faults` | admin | changes the keys given, all or none |
+| `GET /faults` | read | the faults in force |
+| `GET /stats` | read | since the start: `files_in` and `bytes_in` (with what is then lost), `files_out` and `bytes_out` (with duplicates and replays), `files_lost`, `files_damaged`; and `bytes_waiting` now |
+
+Like a real diode, the relay delivers to one office node: the first of its list. If that node refuses a
+file, or gives no answer for about a second, the relay turns to the next, and sends the files in flight again
+there. Every 5 s it tries the earlier nodes with a copy, and returns to one that takes it. A file is lost once every
+node has failed it, after 5 s, or when 512 MB are already waiting.
+
+Corruption changes one byte. A reordered file is held back until one to three others have passed, for 2 s at most. For replays, the relay keeps the first 16 files and at least the last 100.
+With datagrams, a cap queues a quarter of a second's worth, or `buffer_mb`, and loses the rest.
+
+| At 150,000 samples/s | Series | Values |
+|---|---|---|
+| `phasor`, 50 Hz | 2,400 | six float32, a computed double and a decimal |
+| `analog` | 15,040 | a decimal and a `Quality` string; 0.1% corrected 10 s later, 0.1% back-filled 3 h late |
+| `meter` | 9,399 | an unsigned register, an integer and a decimal |
+| `vibration` | 1,881 | noisy doubles |
+| `breaker`, `event` | 11,280 | booleans and strings, on change |
+
+All but the phasors report about once a second, with jittered times. `--incompressible` makes every
+value a random double and jitters every time.
+
+## The history checker
+
+Writers give up after 5 s, and the hasty one after 3 ms to 1 s. Clock steps are of up to 400 days. One fault wipes a node while the only other current one is paused.
+Operators follow the manual during the faults, and repeat a command until it succeeds. Each backup that succeeded is restored, and counts as a read that lasted as long as its run. A restored plant is read only at the office.
+
+A destroyed or damaged node is its cluster's one lost disk. Survivors that restart and wait for a
+destroyed node are overridden as the runbook says, and no rule is waived for that.
+
+Of `--also`, `watch` has `catch-ups`, `tokens`, `scopes`, `feed`, `outage`, `postgresql`, and the drains of `moves`. It cannot see a crash. These rules have exceptions or bounds:
+
+| Rule | Broken by |
+|---|---|
+| `revived` | a request that follows one which began after its 503, or after its client gave up at 5 s |
+| `backward` | a read behind one that ended before it began; a plant's or a backup's also counts the office's; each office goes at its own pace |
+| `incomplete` | a read without a write saved 10 ms before its `complete_through`, by the plant's fastest clock, until one is stepped |
+| `blocked` | a write that fails, unless its hasty client hung up, or a connection that a node refuses, with no fault at its plant in the 15 s before; a writer's connection that a living node closes outside a fault |
+| `unalarmed` | after an outage, neither the data nor a halt with a resend code, within two catch-ups and 10 s unless a fault delays it; after a restore, no alarm of a fork |
+| `dropped` | an office node that counts dropped bytes, or raises `packets_dropped`, before any disk there was full or bad, in a run that is not `cramped`. While it passes on that alarm from a gateway whose disk was full, only its counters are judged |
+| `harm` | an alarm of differing replicas, or of a damaged, wrongly merged, evicted or lost span, even if that was mended; `rot` and failing reads excuse only `span_damaged`, for 15 s, and the office's repeating that of a plant until its lag shows that it has heard of later times |
+
+## The replicated log
+
+The leader sends entries while its own disk syncs them. Whatever arrives before they are committed shares the next round, up to 256 KiB.
+
+At a plant, only one follower gets each write at once: the one that proposed it, or else the one that helped with the last commit. The other
+gets samples and ticks in batches, every 200 ms or 256 KiB, which spares it most of its syncs. It is sent everything at once if a commit
+takes over 3 ms, if it has proposed something itself, or for any other kind of entry. So the loss of a follower delays one write by 3 ms.
+
+A proposal is never applied twice. A leader takes each proposer's serial numbers once and in order,
+so a forward can be repeated. It goes to a new leader only after that leader's opening entry was
+applied without it. A failover therefore delays a write and does not fail it. After 4 s the outcome
+is reported as unknown. From then on, a node that has no leader or gets no entries refuses proposals at once, until that changes.
+A node that applies an entry under its own serial which it did not propose has been reverted, and goes on as a new proposer.
+
+A proposal expires 4 s after it was asked for. The proposer states that moment by the leader's own
+monotonic clock, for which each of the leader's messages gives a lower bound. That bound allows for two clocks that a time daemon slews apart by a sixth, so at a follower a proposal may expire after 3.3 s. The leader appends
+nothing that has expired. For a later leader the moment is carried over in log time, which runs on while the proposer's machine is suspended. No check is needed after that: an entry fixes all that precedes it, so one
+in a deposed leader's log is either dropped or committed ahead of every later proposal.
+
+The heartbeat is 50 ms; while entries flow, they stand in for nine heartbeats in ten. After 8 or 9 silent beats a follower asks for a trial vote, which a
+peer refuses while it still hears a leader, so one cut-off node disturbs nothing. A peer that must refuse because its own log is longer stands itself. A leader that has
+heard no quorum for 1 s steps down, and so does one that has lacked a quorum of working disks for
+3 s. If heartbeats overtake its entries on the way to both followers for half a second, its port is too narrow. It then resigns, tells one follower to stand at once,
+and does not stand for 3 s, since its log is the longest. It does so once a minute at most, or whenever both have stored nothing for 5 s.
+
+A leader hands over to a fit peer if its disk fails or takes 2 s over a write, if it has applied nothing for 3 s, or if the application says that it
+ails. A peer that ails is handed nothing, so three sick nodes do not pass the lead round.
+
+If only the path to one follower is bad, the other follower gets the lead. That happens once the first has lost the leader but talks with the other, or once its proposals have got nowhere for half a second.
+Its own port may be to blame, so it makes that complaint only once a minute.
+
+Each message names its sender's lineage. A peer of another lineage counts as an empty disk if the third node shares ours, and otherwise as
+silent. A node whose two peers agree on another lineage stops with `log_diverged`.
+
+Three empty disks hear each other and start by themselves. A node that finds damage in its log cuts
+the log there, and is then just a node with an old disk. At a sector that cannot be read it does so after 5 s, and only while both peers say that their logs are whole. A group of one has no peer to ask: on
+damage it stops with `log_damaged`. After an override, a plant's log goes on from its sealed files at least.
+
+A follower also ignores entries that were sent over 250 ms before others of that term that it has had, since a reverted leader may be filling those positions a second time.
+
+From `pair` on, commits and elections need both other nodes, and the third gets only committed
+entries. At boot, one peer suffices if the more advanced of the two logs ends under `sealed`. The
+leader steps back as soon as the third node has what was committed 2 s ago.
+
+A node that is told to stop does not wait for that. It hands the lead over and is voted out at once. If a peer is silent, the stop waits until that peer answers or is voted out.
+The leader votes a stopping node out only once the remaining follower has answered since. A stopping node is not sent the entries that vote it out, so a copy of its disk can still found a restored site.
