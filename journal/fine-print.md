@@ -123,7 +123,7 @@ The status lists the key with `@` and the furthest position that any of the plan
 
 ## Backups
 
-If two runs overlap, the later one stops the earlier.
+`weir verify-backup` needs a little room in `TMPDIR`. If two runs overlap, the later one stops the earlier.
 
 The backup uses another replica if one is down, frozen or stuck, or if its mount of the volume hangs for a minute.
 But no other takes over from a replica that hangs after it has begun to write. After 30 minutes without progress,
@@ -275,7 +275,7 @@ A write reaches the third node's disk within about 0.2 s.
 
 ## Writes
 
-The precisions `n` and `u` work too. Once a write has waited 4 s at a node that is cut off, that node refuses later ones at once.
+The precisions `n` and `u` work too. `changes()` lists a deleted sample that is written again with its former value. Once a write has waited 4 s at a node that is cut off, that node refuses later ones at once.
 A ticket may be refused from nine tenths of its life on. One that runs out while its request waits gets 503.
 Telegraf's `influxdb_v2` output halves a batch that is too large, and each pick of a hanging node costs it 5 s.
 Its older output gets 503, not 401, for an unknown token at a node that is not in step with the others. Its batches are saved whole, except for a line whose new names alone take over 16 MiB.
@@ -297,7 +297,7 @@ It also gives each delete a random id, in the header `Weir-Request`. A request w
 
 ## PostgreSQL's dialect
 
-With asyncpg, a parameter gets its type from its first use, or is `numeric` if it is used with several types of number.
+The replicas aggregate by `date_bin` and `to_char` of `time`, as they do by `date_trunc`. With asyncpg, a parameter gets its type from its first use, or is `numeric` if it is used with several types of number.
 
 | | Here, as in PostgreSQL | Over HTTP |
 |---|---|---|
@@ -361,7 +361,7 @@ A setting is at most 1 KiB, and the `NULL` text of `COPY` 64 bytes. All 128-bit 
 
 ## The sensor catalog
 
-A series takes all four `alias` columns from one rule. Each `*` of an alias's pattern matches as little as it can. To rename a tag that is not a key's last, use a pattern such as `*,bay=north,*`.
+A length may also be written `1y` or `0:15:00`, and fillers may have spaces between them. The file's cells may be separated as for `weir load`. A series takes all four `alias` columns from one rule. Each `*` of an alias's pattern matches as little as it can. To rename a tag that is not a key's last, use a pattern such as `*,bay=north,*`.
 
 - **Nothing is billed twice.** Once the new series exists, the former one's energy is NULL, with the flag `renamed`. That holds for every period that begins before `alias_until`, and for all periods if you gave none. So ask by the present name, also about the past.
 - After `alias_until`, the former name is billed again only if it shows another register. Weir compares the two at the period's start, middle and end.
@@ -395,7 +395,7 @@ No draft can tell a sensor that has died for less than its `hold` from a steady 
 
 ## The change feed
 
-Samples that were saved within one tick come in order of time. `--cursor` is refused if the output is a network socket, which does not tell what has been read.
+`--once` exits with 1 if it is stopped before it has caught up. Samples that were saved within one tick come in order of time. `--cursor` is refused if the output is a network socket, which does not tell what has been read.
 `--since now` asks every source once, for its place. If that fails, the feed begins without those that `--where` leaves out, and is refused if one of them later passes the condition.
 The command turns to another node after 4 s of silence. If no node answers, it gives up after 10 s at its start, and after a minute with `--once`. Otherwise it tries for ever.
 
@@ -491,6 +491,7 @@ Of `--also`, `watch` has `catch-ups`, `tokens`, `scopes`, `feed`, `outage`, `pos
 
 ## The replicated log
 
+A gate ignores an answer from a peer that knows of a later replacement, until the plant's reports have brought that news.
 The leader sends entries while its own disk syncs them. Whatever arrives before they are committed shares the next round, up to 256 KiB.
 
 At a plant, only one follower gets each write at once: the one that proposed it, or else the one that helped with the last commit. The other
