@@ -142,6 +142,14 @@ def test_sources_are_those_that_are_named_or_have_a_series_that_matches(node):
     assert list(node.sql("SELECT mark()")["sources"]) == ["s01", "s02"]
 
 
+def test_of_the_newest_samples_in_one_microsecond_both_ways_take_the_same(shared_cluster, node):
+    plant = shared_cluster.substations[0]
+    plant.write("tie,n=1 v=1 5001\ntie,n=2 v=2 5002", db="ties")
+    shared_cluster.wait_current(plant)
+    text = "SELECT arg_max(value, time), arg_max(value, time_ns) FROM samples WHERE db = 'ties'"
+    assert by_itself(node, lambda: node.sql(text))["rows"] == node.sql(f"{text} AND true")["rows"]
+
+
 def test_it_is_logged_and_needs_no_worker(start_cluster):
     cluster = start_cluster(settings={"sql.workers": 1})
     node, plant = cluster.office[0], cluster.substations[0]

@@ -29,9 +29,11 @@ class Total {
     } else if (pick.merge != Merge::newest) {
       merge(pick.merge, value_as_double(cell.type, cell.bits), real_);
       if (pick.merge == Merge::mean) whole_ += whole_at(PartialScan::numbers);
-    } else if (const int64_t time_ns = whole_at(PartialScan::newest_ns);
-               is_empty_ || time_ns > whole_) {
-      whole_ = time_ns;
+    } else {
+      const int64_t time_ns = whole_at(PartialScan::newest_ns);
+      const int64_t time = pick.is_by_micros ? floor_micros(time_ns) : time_ns;
+      if (!is_empty_ && time <= whole_) return;
+      whole_ = time;
       real_ = value_as_double(cell.type, cell.bits);
     }
     is_empty_ = false;

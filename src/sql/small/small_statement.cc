@@ -25,6 +25,14 @@ bool is_plain(std::string_view text) {
   return text.size() <= kStatementBytesMax && text.find('\0') == text.npos && is_utf8(text);
 }
 
+// Whether the word alone is a keyword, a value or a whole row, in either dialect. It may then mean
+// that although an alias is spelled alike.
+bool has_own_meaning(std::string_view word) {
+  constexpr std::array kWords{"all",       "true",           "false",        "null", "default",
+                              "localtime", "localtimestamp", "session_user", "user", "samples"};
+  return word.starts_with("current_") || std::ranges::count(kWords, word) > 0;
+}
+
 // An item of the select list, or of a later clause. Its table is not known while the list is read.
 struct Item {
   std::string column;  // if that is all it is
@@ -136,15 +144,17 @@ class Reader {
     });
     in_.require(found != kAggregates.end());
     if (found == kAggregates.end()) return {};
+    std::string by;
     if (found->merge == Merge::newest) {
       in_.expect(",");
-      const std::string by = in_.name();
+      by = in_.name();
       in_.require(by == "time" || by == "time_ns");
     }
     return {.pick = {.kind = Kind::aggregate,
                      .shape = found->shape,
                      .cell = found->cell,
-                     .merge = found->merge}};
+                     .merge = found->merge,
+                     .is_by_micros = by == "time"}};
   }
 
   const ScanColumn* column_named(const std::string& name) const {
@@ -180,7 +190,7 @@ class Reader {
     };
     const auto aliased = std::ranges::find_if(items_, may_be_meant);
     if (aliased == items_.end()) return pick_of(item);
-    in_.require(is_bare && aliased->alias == item.column &&
+    in_.require(is_bare && aliased->alias == item.column && !has_own_meaning(item.column) &&
                 std::ranges::count_if(items_, may_be_meant) == 1 &&
                 std::ranges::count(items_, item.column, &Item::column) == 0 &&
                 (prefers_alias || column_named(item.column) == nullptr));

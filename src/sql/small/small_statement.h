@@ -36,6 +36,7 @@ struct Pick {
   std::string tag;
   int cell = ScanColumn::kRowTime;  // for an aggregate, one of a PartialScan
   Merge merge = Merge::count;
+  bool is_by_micros = false;  // for the newest: of several in one microsecond, the first counts
 };
 
 struct SmallStatement {

@@ -62,6 +62,11 @@ TEST(SmallStatement, WhatItMightGetWrongIsLeftToAWorker) {
     EXPECT_FALSE(read(text)) << text;
   }
   EXPECT_FALSE(read("FROM samples WHERE key = 'a' AND time > now() - INTERVAL 1 DAY", "CET"));
+  for (const char* word : {"all", "null", "true", "current_date", "user"}) {
+    const auto rows = fmt::format("SELECT key AS \"{}\" FROM samples WHERE db = ''", word);
+    EXPECT_TRUE(read(rows)) << word;
+    EXPECT_FALSE(read(fmt::format("{} ORDER BY {}", rows, word))) << word;
+  }
 }
 
 class SmallStatementsTest : public testing::Test {
