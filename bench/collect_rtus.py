@@ -20,7 +20,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 from harness import Cluster, wait_until  # noqa: E402
-from harness.collector import Collector  # noqa: E402
+from harness.collect_service import Collector  # noqa: E402
 from trial import Meter  # noqa: E402
 
 OBJECTS_IN_FRAME, POINTS, WINDOW = 30, 90, 12

@@ -8,7 +8,7 @@ from test_collect import made_up_plant
 from test_sensors import declare
 
 from harness import wait_until, weir
-from harness.collector import Collector
+from harness.collect_service import Collector
 from harness.examples import ns
 from harness.rtu import INTERROGATED, Rtu, unit
 

@@ -9,7 +9,7 @@ import subprocess
 import pytest
 
 from harness import ROOT, wait_until
-from harness.collector import Collector
+from harness.collect_service import Collector
 
 POINTS = """device,address,name,kind,order,scale,every
 meter,40001,volts,uint16,,0.1,

@@ -8,7 +8,7 @@ import pytest
 from test_collect import made_up_plant
 
 from harness import ROOT, weir
-from harness.collector import Collector
+from harness.collect_service import Collector
 
 
 def test_lines_that_got_204_survive_kills_and_keep_their_order(cluster, tmp_path):

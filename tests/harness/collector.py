@@ -1,52 +1,90 @@
-"""`weir collect --config`, as a service that a test can kill and start again."""
+"""A stand-in for Telegraf's `influxdb_v2` output, and HAProxy as the manual sets it up."""
 
-import json
-import socket
+import contextlib
+import re
 import subprocess
+import threading
+import time
+import tomllib
+from collections.abc import Iterator
 from pathlib import Path
 
 from harness.cluster import Substation
-from harness.node import Node
-from harness.program import BINARY
+from harness.node import Connection
+from harness.program import ROOT, wait_until, weir
+from harness.site import free_hosts, site_nodes
 
-TOKEN = "a-token-for-the-collectors-port"
-
-
-def free_port() -> int:
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
+HAPROXY = Path("/usr/sbin/haproxy")
 
 
-class Collector(Node):
-    """`settings` are by their dotted keys, and `points` is the point list."""
+def _block(page: str, language: str, word: str) -> str:
+    blocks: list[str] = re.findall(rf"```{language}\n(.*?)```", (ROOT / page).read_text(), re.S)
+    return next(block for block in blocks if word in block)
 
-    def __init__(self, folder: Path, plant: Substation, settings: dict, points: str = ""):
-        address, self.config = f"127.0.0.1:{free_port()}", folder / "collect.toml"
-        for name, secret in (("plant.token", plant.nodes[0].token), ("own.token", TOKEN)):
-            (folder / name).touch(0o600)
-            (folder / name).write_text(secret)
-        (folder / "points.csv").write_text(points or "device,address,name\n")
-        own = {"name": "c1", "urls": [node.http for node in plant.nodes], "db": folder.name}
-        own |= {"token_file": "plant.token", "spool": "spool", "points": "points.csv"}
-        own |= {"listen": address, "listen_token_file": "own.token"}
-        settings = {f"collect.{key}": value for key, value in own.items()} | settings
-        self.config.write_text("".join(f"{k} = {json.dumps(v)}\n" for k, v in settings.items()))
-        command = [str(BINARY), "collect", "--config", str(self.config)]
-        entry = {"http": f"http://{address}", "command": command}
-        super().__init__(entry | {"data": folder / "spool", "log": folder / "log"}, TOKEN)
+
+@contextlib.contextmanager
+def balanced_plant(folder: Path) -> Iterator[tuple[Substation, str]]:
+    """A plant under TLS whose files go nowhere, and the URL of its balancer."""
+    *hosts, front = free_hosts(4).split(",")
+    site = ["--dir", folder / "s01", "--data", folder / "data", "--hosts", ",".join(hosts)]
+    weir("init", "plant", "--source", "s01", "--outbox", folder / "outbox", *site)
+    nodes = site_nodes(folder / "s01", "plant")
+    config = _block("docs/use/writing.md", "haproxy", "listen").replace("127.0.0.1:8186", front)
+    config = config.replace("/etc/haproxy/authority.crt", str(folder / "s01/authority.crt"))
+    for number, host in enumerate(hosts, 1):
+        config = config.replace(f"p{number}:8086", host)
+    (folder / "haproxy.cfg").write_text(config)
+    with contextlib.ExitStack() as stack:
+        for node in nodes:
+            stack.callback(node.kill)
+            node.start()
+        command = [str(HAPROXY), "-q", "-db", "-f", str(folder / "haproxy.cfg")]
+        stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        url = f"http://{front}"
+        wait_until(lambda: Connection(url, None).request("GET", "/health").ok(), "the balancer")
+        yield Substation("s01", nodes, nodes[0]), url
+
+
+class Collector(threading.Thread):
+    """Sends whole batches one at a time. After a failure it waits for the next flush."""
+
+    def __init__(self, url: str, token: str, lines_per_s: int, flush_s: float | None = None):
+        super().__init__()
+        agent = tomllib.loads(_block("docs/install.md", "toml", "[agent]"))["agent"]
+        self.batch = agent["metric_batch_size"]
+        self.flush_s = flush_s or float(agent["flush_interval"].removesuffix("s"))
+        self.connection = Connection(url, token, timeout=5)
+        self.lines_per_s = lines_per_s
+        self.saved = self.waiting_max = self.batches_since_failure = 0
+        self.ending = threading.Event()
 
     def __enter__(self) -> "Collector":
         self.start()
         return self
 
     def __exit__(self, *_: object) -> None:
-        self.kill()
-        print(self.log_tail())
+        self.ending.set()
+        self.join()
 
-    def alarms(self) -> set[str]:
-        return {alarm["code"] for alarm in self.status()["alarms"]}
+    def saves(self, count: int) -> bool:
+        numbers = range(self.saved, self.saved + count)
+        body = "\n".join(f"m,s={n % 40_000} v={n}i {n}" for n in numbers)
+        with contextlib.suppress(OSError):
+            return self.connection.request("POST", "/api/v2/write?bucket=scada", body).status == 204
+        return False
 
-    def check(self) -> subprocess.CompletedProcess[str]:
-        command = [BINARY, "check", "--config", self.config]
-        return subprocess.run(command, capture_output=True, text=True)
+    def run(self) -> None:
+        began = time.monotonic()
+        while not self.ending.is_set():
+            waiting = int((time.monotonic() - began) * self.lines_per_s) + 1 - self.saved
+            self.waiting_max = max(self.waiting_max, waiting)
+            saved = self.saves(min(waiting, self.batch))
+            self.saved += min(waiting, self.batch) if saved else 0
+            self.batches_since_failure = self.batches_since_failure + 1 if saved else 0
+            if not saved or waiting <= self.batch:
+                self.ending.wait(self.flush_s - (time.monotonic() - began) % self.flush_s)
+
+    def check(self, plant: Substation) -> None:
+        """After its end: the plant has each line that was acknowledged."""
+        query = f"SELECT count(*) FROM samples WHERE int_value = time_ns AND time_ns < {self.saved}"
+        assert wait_until(lambda: plant.leader().sql(query))["rows"] == [[self.saved]]
