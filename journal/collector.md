@@ -23,11 +23,14 @@ A seeded model with power cuts found two faults of the first version, neither of
 1. If the note of progress could not be written, sending went on, and a restart then replayed a line after its replacement. A late line now waits for that note.
 2. A request whose outcome was unknown came again in smaller parts, and the first part undid a value of the second for a moment. No parcel of a request now replaces a sample of another. The queue in memory had that fault too.
 
+A tester then found two more. With its disk full, the spool could not note its progress, forgot it at each failed append, and never drained. It now counts the disk's room, keeps its progress in memory, and holds a small reserve.
+And a request that a proxy held undid a later correction. Requests now carry tickets, and late lines wait until an unanswered ticket has run out. Making all lines wait, as `weir load` does, would stop live data for seconds at each lost node.
+
 ## Events
 
 An event keeps the device's millisecond, and further events in it get the next nanoseconds. A device repeats the frames whose acknowledgement it missed.
 Starting the count anew with each connection would let a repeat overwrite an earlier event of that millisecond, and going on would save it twice.
-So the last frames are remembered, and identical ones at the start of a connection are passed over. A test with a full spool showed that refused events must give their nanoseconds back.
+So the last events are remembered, and identical ones at the start of a connection are passed over. Comparing whole frames was not enough, since a device may pack its events anew. A test with a full spool showed that refused events must give their nanoseconds back.
 
 Across a restart of the collector that memory is gone. Giving each run its own range of nanoseconds would then keep both halves of a bounce, but would double every repeated event, which is far commoner. It was not built.
 
@@ -50,4 +53,4 @@ Each device has a thread, and blocks until its lines are synced. One sync serves
 | Emptying an hour's spool, beside live data | 300 s | 340 s, scaled from 5.7 s for a minute's |
 | A minute's spool | | 347 MB of text, 38 MB on disk |
 
-libFuzzer found nothing in 1.3 million runs on the frames of IEC 104, and 240,000 on point lists. The tests use Scapy, tshark and libmodbus's server as peers. No real RTU, public capture or lib60870 has been tried.
+libFuzzer found nothing in 1.3 million runs on the frames of IEC 104, and 240,000 on point lists. The tests use Scapy, tshark and libmodbus's server as peers, and lib60870's example server was read once. No real RTU or public capture has been tried.

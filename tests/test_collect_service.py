@@ -1,7 +1,9 @@
 """`weir collect --config`: its checks, and line protocol through its spool."""
 
 import gzip
+import http.server
 import re
+import threading
 import time
 
 import pytest
@@ -39,6 +41,31 @@ def test_lines_that_got_204_survive_kills_and_keep_their_order(cluster, tmp_path
         )
         assert cluster.rows("SELECT count(*) FROM corrections WHERE new_value < old_value") == [[0]]
         collector.stop()
+
+
+def test_a_request_that_a_proxy_holds_undoes_no_correction(shared_cluster, tmp_path):
+    plant, held = shared_cluster.substations[0], []
+
+    class Proxy(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            held.append((self.path, body, {k: v for k, v in self.headers.items() if "Weir" in k}))
+
+        def do_GET(self):
+            self.send_response_only(204)
+            self.send_header("Weir-Ticket", plant.nodes[0].get("/ping").headers["Weir-Ticket"])
+            self.end_headers()
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        urls = [f"http://127.0.0.1:{proxy.server_port}", plant.nodes[0].http]
+        settings, now = {"collect.urls": urls, "collect.db": "other"}, time.time_ns()
+        statement = "SELECT value FROM samples WHERE db = 'held'"
+        with Collector(tmp_path, plant, settings) as collector:
+            collector.post("/write?db=held", f"m v=1 {now}\nm v=2 {now}").ok()
+            shared_cluster.wait_for_rows(statement, [[2]])
+        proxy.shutdown()
+    assert [plant.nodes[0].post(path, body, headers=h).status for path, body, h in held] == [412]
 
 
 def test_its_port_needs_the_token_and_its_spool_serves_one_collector(tmp_path):

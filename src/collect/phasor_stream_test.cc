@@ -262,6 +262,16 @@ TEST_F(PhasorStreamTest, TwoPathsGiveEachFrameOnceWhicheverIsQuicker) {
   EXPECT_EQ(pmus->losses.text(), "");
 }
 
+TEST_F(PhasorStreamTest, APathThatReturnsBeforeItsConfigurationLosesNoFrame) {
+  for (int frame = 0; frame < 20; ++frame, wait(1)) {
+    if (frame == 10) sent_at["first"] = now;  // so it sends none
+    if (frame == 14) sent.erase("first");
+    if (frame < 5 || frame >= 10) send_by("first", {"a"});
+    send_by("namesake", {"a", 60, 0, 0x4000});
+  }
+  EXPECT_THAT(saved, ElementsAre(Pair("a 840", 15)));
+}
+
 TEST_F(PhasorStreamTest, ASparePathWithACoarserScaleTakesOver) {
   for (int frame = 0; frame < 10; ++frame, wait(1)) {
     if (frame < 3) send_by("first", {"a", 841});

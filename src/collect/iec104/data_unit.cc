@@ -116,6 +116,9 @@ std::optional<TimeTag> read_tag(ByteReader& in) {
                  (hour & 0x80) != 0};
 }
 
+// It is spontaneous, or follows a remote or a local command.
+bool tells_of_change(int cause) { return cause == 3 || cause == 11 || cause == 12; }
+
 uint32_t read_address(ByteReader& in) {
   const uint32_t low = in.fixed<uint16_t>();
   return low | uint32_t{in.fixed<uint8_t>()} << 16;
@@ -127,7 +130,8 @@ DataUnit read_unit(std::string_view bytes) {
   ByteReader in(bytes);
   const auto [number, structure, cause, originator] = in.fixed<std::array<uint8_t, 4>>();
   DataUnit unit{number, in.fixed<uint16_t>(),
-                (cause & 0x40) != 0 || (cause & 0x3F) >= kFirstCauseOfUnknown};
+                (cause & 0x40) != 0 || (cause & 0x3F) >= kFirstCauseOfUnknown,
+                tells_of_change(cause & 0x3F)};
   const size_t count = structure & 0x7F;
   if (number > kLastProcessType && number < kFirstPrivateType) return unit;
   const auto type = std::ranges::find_if(
@@ -139,6 +143,7 @@ DataUnit read_unit(std::string_view bytes) {
     read_element(type->form, in, object);
     if (number == type->numbers[1]) in.raw(kShortTagBytes);
     if (number == type->numbers[2]) object.tag = read_tag(in);
+    object.is_counter = type->form == Form::counter;
     object.has_useless_tag = number != type->numbers[0] && !object.tag;
     if ((cause & 0x80) != 0) object.quality = "questionable: test";
     unit.objects.push_back(object);

@@ -27,12 +27,14 @@ struct Object {
   std::string_view quality;    // a literal
   std::optional<TimeTag> tag;  // unless it has none, or one that is invalid or lacks the date
   bool has_useless_tag = false;
+  bool is_counter = false;
 };
 
 struct DataUnit {
   uint8_t type = 0;
   uint16_t station = 0;     // the common address
   bool is_refusal = false;  // of what was asked
+  bool has_events = false;  // and not present values, as in an answer or a cycle
   std::vector<Object> objects;
   // Those of a type of process information that is not known, or of a unit with a wrong length.
   size_t unread_objects = 0;

@@ -7,8 +7,8 @@
 namespace weir::iec104 {
 namespace {
 
-// More than the window of any usual device, which is 12 frames by default.
-constexpr size_t kRememberedUnits = 256;
+// More than the window of any usual device, which by default is 12 frames of up to 22 events.
+constexpr size_t kRememberedEvents = 4096;
 constexpr size_t kRememberedTimes = 8;
 constexpr int64_t kMillisecondNs = 1'000'000;
 
@@ -49,9 +49,7 @@ Outstation::Tracked* Outstation::find(uint16_t station, uint32_t address) {
               .first->second;
 }
 
-int64_t Outstation::event_time(Tracked& tracked, const TimeTag& tag, int64_t now_ns) const {
-  const int64_t tag_ns =
-      time_of(tag, clock_.zone, clock_.sets_summer_bit ? std::nullopt : std::optional(now_ns));
+int64_t Outstation::event_time(Tracked& tracked, int64_t tag_ns) {
   std::vector<int64_t>& times_ns = tracked.event_times_ns;
   const auto same = std::ranges::find_if(
       times_ns, [&](int64_t time_ns) { return time_ns - time_ns % kMillisecondNs == tag_ns; });
@@ -60,52 +58,60 @@ int64_t Outstation::event_time(Tracked& tracked, const TimeTag& tag, int64_t now
   return times_ns.emplace_back(tag_ns);
 }
 
-DataUnit Outstation::write(const std::string& bytes, int64_t now_ns, std::string& lines,
+// None for an event that was saved on the connection before.
+std::optional<int64_t> Outstation::time_for(Tracked& tracked, const Object& object, bool is_event,
+                                            int64_t now_ns) {
+  // A present value may have the tag of its last change, which lies before any loss of connection.
+  if (!object.tag || (!is_event && !object.is_counter)) {
+    return tracked.point.stamp(now_ns);
+  }
+  const int64_t tag_ns = time_of(*object.tag, clock_.zone,
+                                 clock_.sets_summer_bit ? std::nullopt : std::optional(now_ns));
+  if (object.is_counter) return tag_ns;  // of its freezing, however often it is read
+  const Event event{&tracked, tag_ns, object.value, object.quality};
+  if (const auto repeated = std::ranges::find(may_be_repeated_, event);
+      repeated != may_be_repeated_.end()) {
+    saved_.push_back(event);
+    may_be_repeated_.erase(may_be_repeated_.begin(), repeated + 1);
+    return std::nullopt;
+  }
+  may_be_repeated_.clear();  // since repeats come first
+  return unsettled_.emplace_back(event, event_time(tracked, tag_ns)).second;
+}
+
+DataUnit Outstation::write(std::string_view bytes, int64_t now_ns, std::string& lines,
                            Losses& losses) {
   DataUnit unit = read_unit(bytes);
   losses.add(Loss::unread_objects, unit.unread_objects);
-  if (!unit.objects.empty() && std::ranges::all_of(unit.objects, [](const Object& object) {
-        return object.tag.has_value();
-      })) {
-    if (const auto repeated = may_be_repeated_.find(bytes); repeated != may_be_repeated_.end()) {
-      may_be_repeated_.erase(repeated);
-      saved_.push_back(bytes);
-      return unit;
-    }
-    may_be_repeated_.clear();  // since repeats come first
-    unsettled_.push_back(bytes);
-  }
   for (const Object& object : unit.objects) {
     Tracked* tracked = find(unit.station, object.address);
     if (tracked == nullptr) {
       losses.add(Loss::unread_objects);
-      continue;
+    } else if (const auto time_ns = time_for(*tracked, object, unit.has_events, now_ns)) {
+      tracked->point.write(object.value, object.quality, *time_ns, lines,
+                           object.has_useless_tag ? ",time_quality=\"invalid\"" : "");
     }
-    const int64_t time_ns =
-        object.tag ? event_time(*tracked, *object.tag, now_ns) : tracked->point.stamp(now_ns);
-    if (object.tag) unsettled_times_.emplace_back(tracked, time_ns);
-    tracked->point.write(object.value, object.quality, time_ns, lines,
-                         object.has_useless_tag ? ",time_quality=\"invalid\"" : "");
   }
   return unit;
 }
 
 void Outstation::settle(bool are_saved) {
-  if (are_saved) std::ranges::move(unsettled_, std::back_inserter(saved_));
-  unsettled_.clear();
   // Events that come again must get the same times.
-  for (; !are_saved && !unsettled_times_.empty(); unsettled_times_.pop_back()) {
-    const auto [tracked, time_ns] = unsettled_times_.back();
-    if (time_ns % kMillisecondNs == 0) std::erase(tracked->event_times_ns, time_ns);
-    std::ranges::replace(tracked->event_times_ns, time_ns, time_ns - 1);
+  for (; !are_saved && !unsettled_.empty(); unsettled_.pop_back()) {
+    const auto& [event, time_ns] = unsettled_.back();
+    if (time_ns == event.tag_ns) std::erase(event.of->event_times_ns, time_ns);
+    std::ranges::replace(event.of->event_times_ns, time_ns, time_ns - 1);
   }
-  unsettled_times_.clear();
-  while (saved_.size() > kRememberedUnits) saved_.pop_front();
+  for (const auto& [event, time_ns] : unsettled_) saved_.push_back(event);
+  unsettled_.clear();
+  while (saved_.size() > kRememberedEvents) saved_.pop_front();
 }
 
 void Outstation::end_values(int64_t now_ns, std::string& lines) {
   for (auto& [id, tracked] : points_) tracked.point.end(now_ns, lines);
-  for (std::string& unit : std::exchange(saved_, {})) may_be_repeated_.insert(std::move(unit));
+  // A connection may end before the device has repeated all.
+  saved_.insert(saved_.end(), may_be_repeated_.begin(), may_be_repeated_.end());
+  may_be_repeated_ = std::exchange(saved_, {});
 }
 
 }  // namespace weir::iec104

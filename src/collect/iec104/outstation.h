@@ -30,8 +30,8 @@ class Outstation {
   const std::set<uint16_t>& stations() const { return stations_; }
   bool has_counters() const { return has_counters_; }
 
-  // A unit that repeats one that was saved on the connection before gives no lines.
-  DataUnit write(const std::string& bytes, int64_t now_ns, std::string& lines, Losses& losses);
+  // An event that repeats one that was saved on the connection before gives no line.
+  DataUnit write(std::string_view bytes, int64_t now_ns, std::string& lines, Losses& losses);
   // Says whether the units since the last call are safe. If not, the device will send them again.
   void settle(bool are_saved);
   // For the end of a connection.
@@ -45,11 +45,22 @@ class Outstation {
     std::vector<int64_t> event_times_ns;
   };
 
+  struct Event {
+    Tracked* of = nullptr;
+    int64_t tag_ns = 0;
+    PointValue value;
+    std::string_view quality;
+
+    bool operator==(const Event&) const = default;
+  };
+
   static uint64_t id_of(uint16_t station, uint32_t address) {
     return uint64_t{station} << 32 | address;
   }
   Tracked* find(uint16_t station, uint32_t address);
-  int64_t event_time(Tracked& tracked, const TimeTag& tag, int64_t now_ns) const;
+  static int64_t event_time(Tracked& tracked, int64_t tag_ns);
+  std::optional<int64_t> time_for(Tracked& tracked, const Object& object, bool is_event,
+                                  int64_t now_ns);
 
   const std::string device_;
   const uint16_t station_;
@@ -58,11 +69,10 @@ class Outstation {
   bool has_counters_ = false;
   absl::node_hash_map<uint64_t, Tracked> points_;
   size_t unlisted_ = 0;
-  // Units of events, as they came. The device may not have heard that the last few were saved.
-  std::vector<std::string> unsettled_;
-  std::vector<std::pair<Tracked*, int64_t>> unsettled_times_;
-  std::deque<std::string> saved_;
-  std::multiset<std::string> may_be_repeated_;
+  std::vector<std::pair<Event, int64_t>> unsettled_;  // with the time that each has got
+  // The device may not have heard that the last of these were saved.
+  std::deque<Event> saved_;
+  std::deque<Event> may_be_repeated_;
 };
 
 }  // namespace weir::iec104

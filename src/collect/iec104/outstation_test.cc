@@ -80,6 +80,28 @@ TEST_F(Iec104Outstation, EventsWhoseAcknowledgementWasLostAreSavedOnce) {
   EXPECT_EQ(write(event(true)), line(true, kFirst, 2));
 }
 
+TEST_F(Iec104Outstation, AlsoIfTheyComePackedAnew) {
+  write(event(true));
+  reconnect(true);
+  std::string both = event(true) + event(false).substr(6);
+  both[1] = 2;
+  EXPECT_EQ(write(both), line(false, kFirst, 1));
+}
+
+TEST_F(Iec104Outstation, AnAnswerGivesThePresentValueWhateverItsTag) {
+  std::string answer = event(true);
+  answer[2] = 20;
+  EXPECT_EQ(write(answer), fmt::format("b value=true,quality=\"good\" {}\n", kNowNs));
+}
+
+TEST_F(Iec104Outstation, AFrozenCounterIsOneSampleHoweverOftenItIsRead) {
+  const std::string reading = *from_hex("2501250001000700004d0000000005001e82190a1a");
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_EQ(write(reading),
+              fmt::format("b value=77i,quality=\"good\" {}\n", *parse_wall(kFirst)));
+  }
+}
+
 TEST_F(Iec104Outstation, ButOneThatWasNotSavedIsTakenWhenItComesAgain) {
   write(event(true));
   write(event(false));

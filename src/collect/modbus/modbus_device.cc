@@ -12,7 +12,14 @@ namespace weir::modbus {
 
 class ModbusDevice::Connection {
  public:
+  static constexpr int kSpareDescriptors = 128;  // for what other threads open meanwhile
+
   Status open(const LinkOptions& options) {
+    // libmodbus waits by select(), which would write past its set.
+    const int next_descriptor = ::dup(STDERR_FILENO);
+    ::close(next_descriptor);
+    if (next_descriptor > FD_SETSIZE - kSpareDescriptors)
+      return unavailable("too many files are open");
     const std::string port = std::to_string(options.address.port);
     const auto set_up = [&](modbus_t* context) {
       const auto timeout_us = options.answer_within / 1us;
@@ -42,7 +49,8 @@ class ModbusDevice::Connection {
     const bool has_bits = read.table == Table::coils || read.table == Table::discrete_inputs;
     if ((has_bits ? read_bits(context, read.first, read.count, bits.data())
                   : read_words(context, read.first, read.count, words.data())) < 0) {
-      if (errno >= EMBXILFUN && errno <= EMBXGTAR) return errno;
+      // The last two come from a gateway, and say that the device behind it is lost.
+      if (errno >= EMBXILFUN && errno < EMBXGPATH) return errno;
       return failure("it has not answered");
     }
     if (has_bits) std::ranges::copy(bits, words.begin());

@@ -150,7 +150,7 @@ class OptionsReader {
     const Result<Address> address = parse_address(settings_.get(kListen));
     WEIR_TRY(at_key(kListen, address.status()));
     WEIR_ASSIGN(options_.listen_token, secret(kListenToken));
-    options_.listen = {settings_.get(kListen)};
+    options_.listen = {.address = settings_.get(kListen), .connections_max = 128};
     if (settings_.get(kCertificate).empty()) {
       return address->loopback() ? ok() : at_key(kListen, invalid("needs collect.certificate"));
     }

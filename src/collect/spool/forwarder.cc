@@ -1,11 +1,13 @@
 #include "collect/spool/forwarder.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
 
 #include "base/log.h"
+#include "plant/api/ticket.h"
 
 namespace weir::spool {
 namespace {
@@ -17,6 +19,10 @@ constexpr Duration kLiveEvery = 100ms;
 constexpr Duration kRequestTimeout = 5s;
 constexpr Duration kRequestAim = 3s;
 constexpr Duration kShunTime = 30s;
+constexpr Duration kTicketAgeMax = 1s;
+// A plant may refuse it from nine tenths of its life on, and its clock may be a little slow.
+constexpr Duration kTicketLife = kTicketAgeMax + kRequestTimeout + 1s;
+constexpr Duration kTicketEndsBy = kTicketLife + 1s;
 
 // A request must cross the slowest line within its time. But a slow answer may as well come from a
 // slow disk, which smaller requests would only starve. So they grow while they have time to spare.
@@ -34,19 +40,57 @@ uint64_t count_refused(const Status& refusal, const Request& request) {
 
 }  // namespace
 
+// Gives whether the plant itself has answered.
+bool Forwarder::take_ticket(const Result<HttpResponse>& response) {
+  if (!response.ok()) return false;
+  const auto found = response->headers.find(absl::AsciiStrToLower(kTicketHeader));
+  if (found == response->headers.end()) return false;
+  ticket_ = found->second;
+  ticket_got_at_ = monotonic_now();
+  return true;
+}
+
+// A request with no answer may still be on its way, and must not undo a later one. TicketedClient
+// would wait until its ticket has run out. Here only late lines need to, so live ones go on.
+Status Forwarder::write(const std::string& url, const Request& request) {
+  if (ticket_.empty() || monotonic_now() > ticket_got_at_ + kTicketAgeMax) {
+    ticket_.clear();
+    const auto pong = client_.call({.url = url + "/ping", .timeout = kRequestTimeout});
+    if (!take_ticket(pong)) WEIR_TRY(pong.status());
+  }
+  HttpCall call{.method = "POST",
+                .url = url + "/write?db=" + url_escape(request.db),
+                .body = request.body,
+                .timeout = kRequestTimeout};
+  if (!ticket_.empty()) {
+    call.headers = {{kTicketHeader, ticket_}, {kTicketLifeHeader, format_duration(kTicketLife)}};
+  }
+  const Result<HttpResponse> response = client_.call(call);
+  if (!take_ticket(response) && !ticket_.empty()) late_from_ = ticket_got_at_ + kTicketEndsBy;
+  return response.ok() ? status_of(*response) : response.status();
+}
+
+Forwarder::Forwarder(const std::vector<std::string>& urls, Credentials credentials, Spool& spool,
+                     Losses& losses)
+    : nodes_(urls.begin(), urls.end()),
+      client_(std::move(credentials)),
+      spool_(spool),
+      losses_(losses) {
+  // The process before may have left such a request.
+  if (spool.waiting_bytes() > 0) late_from_ = monotonic_now() + kTicketEndsBy;
+}
+
 Result<bool> Forwarder::send_one(Turn turn) {
+  if (turn == Turn::late && monotonic_now() < late_from_) return true;
   const auto bytes_max = static_cast<size_t>(parcels_in_request_) * SpoolStore::kParcelBytes;
   WEIR_ASSIGN(const Request request, spool_.next(turn, bytes_max));
   if (request.body.empty()) return true;
 
   Node& node = nodes_[0];
   const Duration began_at = monotonic_now();
-  Status saved = client_
-                     .fetch({.method = "POST",
-                             .url = node.url + "/write?db=" + url_escape(request.db),
-                             .body = request.body,
-                             .timeout = kRequestTimeout})
-                     .status();
+  Status saved = write(node.url, request);
+  if (absl::IsAborted(saved) && !std::exchange(was_stale_, true)) return false;
+  was_stale_ = false;
   const Duration now = monotonic_now();
   parcels_in_request_ =
       std::clamp(parcels_in_request_ * growth_after(now - began_at, saved, request.is_last), 1.0,

@@ -9,11 +9,7 @@ namespace weir::spool {
 class Forwarder {
  public:
   Forwarder(const std::vector<std::string>& urls, Credentials credentials, Spool& spool,
-            Losses& losses)
-      : nodes_(urls.begin(), urls.end()),
-        client_(std::move(credentials)),
-        spool_(spool),
-        losses_(losses) {}
+            Losses& losses);
 
   // From one thread. Offers what is waiting for about a second, or until a node fails; the next
   // call then asks another, as it does if this one falls behind.
@@ -28,6 +24,8 @@ class Forwarder {
     Duration shunned_until{};  // it has failed, and so is no relief from a slow one
   };
 
+  bool take_ticket(const Result<HttpResponse>& response);
+  Status write(const std::string& url, const Request& request);
   // Gives whether that was all for this turn.
   Result<bool> send_one(Turn turn);
   Status send_until(Duration end);
@@ -38,6 +36,10 @@ class Forwarder {
   Losses& losses_;
   double parcels_in_request_ = 1;
   bool has_left_a_node_ = false;
+  std::string ticket_;
+  Duration ticket_got_at_{};
+  bool was_stale_ = false;
+  Duration late_from_{};
 };
 
 }  // namespace weir::spool

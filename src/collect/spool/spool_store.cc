@@ -16,6 +16,8 @@ constexpr Framing<uint8_t> kProgressFraming{"WEIRSPOOL", 1};
 constexpr Duration kNewAgeMax = 30min;
 constexpr Duration kRecentAgeMax = 50min;
 constexpr Duration kLiveWaitMax = 5s;
+// So much of the disk is left free, and so much is held in a file in case others take that.
+constexpr uint64_t kSpareBytes = 256 << 10;
 // Keys that share a hash are only called late more often.
 constexpr uint32_t kKeyHashes = 1 << 20;
 
@@ -91,7 +93,9 @@ class Packer {
 Status SpoolStore::open() {
   if (lanes_) return ok();
   WEIR_TRY(fs_.make_folder(folder_));
-  const Result<std::string> file = read_file(fs_, folder_ + "/progress");
+  WEIR_ASSIGN(const DiskSpace disk, fs_.space(folder_));
+  const Result<std::string> file =
+      progress_.empty() ? read_file(fs_, folder_ + "/progress") : progress_;
   if (!absl::IsNotFound(file.status())) WEIR_TRY(file.status());
   // Without it, all that the logs hold is sent again.
   const Result<std::string_view> body =
@@ -100,7 +104,9 @@ Status SpoolStore::open() {
   ByteReader in(body.value_or(""));
   uint64_t damaged = 0;
   const auto open_lane = [&](const char* name) {
-    const uint64_t segment_bytes = std::clamp<uint64_t>(bytes_max_ / 64, 64 << 10, 4 << 20);
+    // Each segment is an open file, and room comes free a segment at a time.
+    const uint64_t segment_bytes =
+        std::clamp<uint64_t>(std::min(bytes_max_, disk.total_bytes) / 512, 64 << 10, 64 << 20);
     return RecordLane::open(fs_, {.folder = folder_ + name, .segment_bytes = segment_bytes},
                             read_progress(in), damaged);
   };
@@ -119,19 +125,30 @@ Status SpoolStore::open() {
 }
 
 uint64_t SpoolStore::waiting_bytes() const {
-  return lanes_ ? lanes_->fresh.waiting_bytes() + lanes_->late.waiting_bytes() : 0;
+  return lanes_ ? lanes_->fresh.waiting_bytes() + lanes_->late.waiting_bytes() : waited_bytes_;
 }
 
-bool SpoolStore::make_room(uint64_t bytes) {
-  if (bytes > bytes_max_) return false;
+void SpoolStore::close() {
+  waited_bytes_ = waiting_bytes();
+  lanes_.reset();
+}
+
+Result<bool> SpoolStore::make_room(uint64_t bytes) {
+  const auto fits = [&]() -> Result<bool> {
+    if (lanes_->fresh.held_bytes() + lanes_->late.held_bytes() + bytes > bytes_max_) return false;
+    WEIR_ASSIGN(const DiskSpace disk, fs_.space(folder_));
+    return disk.free_bytes >= bytes + 2 * kSpareBytes;
+  };
   for (RecordLane* lane : {&lanes_->late, &lanes_->fresh}) {
-    while (lanes_->fresh.held_bytes() + lanes_->late.held_bytes() + bytes > bytes_max_) {
-      if (lane->first() == lane->end() || lane->at(lane->first()).is_promised) break;
+    while (bytes <= bytes_max_ && lane->first() < lane->end() &&
+           !lane->at(lane->first()).is_promised) {
+      if (Result<bool> has_room = fits(); !has_room.ok() || *has_room) return has_room;
       losses_.add(Loss::unspooled_lines, lane->at(lane->first()).line_count);
       lane->finish(lane->first());
+      WEIR_TRY(lane->trim());
     }
   }
-  return lanes_->fresh.held_bytes() + lanes_->late.held_bytes() + bytes <= bytes_max_;
+  return fits();
 }
 
 void SpoolStore::forget_times_if_idle() {
@@ -156,8 +173,9 @@ Status SpoolStore::append(std::span<Lines> all, Now now) {
   Packer late;
   uint64_t bytes = 0;
   for (Lines& lines : all) {
-    if (!make_room(bytes + lines.text.size())) {
-      lines.outcome = no_space("the spool is full");
+    WEIR_ASSIGN(const bool has_room, make_room(bytes + lines.text.size()));
+    if (!has_room) {
+      lines.outcome = no_space("the spool is full, or its disk");
       continue;
     }
     bytes += lines.text.size();
@@ -170,15 +188,17 @@ Status SpoolStore::append(std::span<Lines> all, Now now) {
       }
     }
   }
-  WEIR_TRY(lanes_->fresh.trim());
-  WEIR_TRY(lanes_->late.trim());
+  if (bytes > 0 && !has_reserve_) {
+    WEIR_TRY(publish_file(fs_, folder_ + "/reserve", std::string(kSpareBytes, '\0')));
+    has_reserve_ = true;
+  }
   WEIR_TRY(fresh.write(lanes_->fresh, 0));
   return late.write(lanes_->late, lanes_->fresh.end());
 }
 
 void SpoolStore::add(std::span<Lines> all, Now now) {
   const Status written = append(all, now);
-  if (!written.ok()) lanes_.reset();
+  if (!written.ok()) close();
   for (Lines& lines : all) {
     lines.outcome.Update(at("the spool cannot be written", written));
     if (lines.outcome.ok() || lines.is_promised) continue;
@@ -247,7 +267,12 @@ Status SpoolStore::note_progress() {
   ByteWriter out(body);
   write_progress(lanes_->fresh.progress(), out);
   write_progress(lanes_->late.progress(), out);
-  Status noted = publish_file(fs_, folder_ + "/progress", kProgressFraming.wrap(body));
+  progress_ = kProgressFraming.wrap(body);
+  Status noted = publish_file(fs_, folder_ + "/progress", progress_);
+  if (absl::IsResourceExhausted(noted) && fs_.remove(folder_ + "/reserve").ok()) {
+    has_reserve_ = false;
+    noted = publish_file(fs_, folder_ + "/progress", progress_);
+  }
   is_progress_noted_ = noted.ok();
   return noted;
 }
@@ -259,9 +284,8 @@ Status SpoolStore::finish(const Request& request) {
     if (number < lane.end()) lane.finish(number);
   }
   const Status noted = note_progress();
-  // Also on a full disk, where only this makes room for the note.
   Status trimmed = lane.trim();
-  if (!trimmed.ok()) lanes_.reset();
+  if (!trimmed.ok()) close();
   trimmed.Update(noted);
   return trimmed;
 }

@@ -71,7 +71,8 @@ class SpoolStore {
   };
 
   Status note_progress();
-  bool make_room(uint64_t bytes);
+  void close();
+  Result<bool> make_room(uint64_t bytes);
   Status append(std::span<Lines> all, Now now);
   bool is_new(std::string_view key, int64_t time_ns, Now now);
   void forget_times_if_idle();
@@ -82,7 +83,10 @@ class SpoolStore {
   const uint64_t bytes_max_;
   Losses& losses_;
   std::optional<Lanes> lanes_;
+  uint64_t waited_bytes_ = 0;  // when the lanes were closed
+  std::string progress_;       // what its file has, or should have
   bool is_progress_noted_ = true;
+  bool has_reserve_ = false;
   uint64_t recent_from_ = 0;
   uint64_t live_from_ = 0;
   // The latest time that waits: for each hash of a key, and in all that was found at the opening.

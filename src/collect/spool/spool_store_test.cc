@@ -123,7 +123,32 @@ TEST(SpoolStore, ItsFilesStayBoundedWhileLinesPassThrough) {
     }
     ASSERT_TRUE(bench.add(text, false).ok());
     if (round < 150) bench.send_all();
-    ASSERT_LT(bench.disk.used_bytes(), 1 << 20);
+    ASSERT_LT(bench.disk.used_bytes(), 1 << 20) << round;
+  }
+}
+
+TEST(SpoolStore, ItDrainsFromAFullDiskAlsoIfOthersHaveTakenTheRest) {
+  for (const int64_t age_ns : {int64_t{0}, Duration(2h).count()}) {
+    Bench bench(uint64_t{1} << 40);
+    bench.disk.faults.capacity_bytes = 2 << 20;
+    std::mt19937_64 dice(1);
+    const auto add = [&] {
+      std::string text;
+      for (int count = 0; count < 100; ++count) {
+        text += line(fmt::format("k{}", dice()), 1, kPresentNs - age_ns);
+      }
+      return bench.add(text).ok();
+    };
+    size_t promised = 0;
+    while (add()) promised += 100;
+    bench.disk.faults.capacity_bytes = bench.disk.used_bytes();
+    size_t saved = 0;
+    for (int round = 0; round < 2000 && saved < promised; ++round) {
+      for (const Turn turn : kTurns) saved += bench.send(turn, 20'000).size();
+      if (round < 200 && add()) promised += 100;
+    }
+    EXPECT_EQ(saved, promised);
+    EXPECT_TRUE(add());
   }
 }
 
