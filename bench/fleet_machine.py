@@ -89,6 +89,17 @@ def withhold(pids: list[int], share: float) -> None:
                 time.sleep(part * WITHHOLD_PERIOD_S)
 
 
+def time_syncs(file: Path, took_s: list[float]) -> None:
+    """What a small durable write waits on this disk, beside the nodes' own."""
+    descriptor = os.open(file, os.O_CREAT | os.O_WRONLY)
+    while True:
+        began = time.monotonic()
+        os.pwrite(descriptor, bytes(4096), 0)
+        os.fdatasync(descriptor)
+        took_s.append(round(time.monotonic() - began, 4))
+        time.sleep(0.1)
+
+
 def record(folder: Path, host: str, out: Path, withheld_share: float) -> None:
     nodes = read_fleet(folder).office
     nodes += [node for site in folder.glob("gateways*/") for node in nodes_of(site, "gateway")]
@@ -98,11 +109,14 @@ def record(folder: Path, host: str, out: Path, withheld_share: float) -> None:
         slowed = [pid for name, pid in pids.items() if not name.startswith("relay")]
         threading.Thread(target=withhold, args=(slowed, withheld_share), daemon=True).start()
     threads = ThreadMeter()
+    syncs_s: list[float] = []
+    threading.Thread(target=time_syncs, args=(out / "synced", syncs_s), daemon=True).start()
     with (out / "machine.jsonl").open("a") as lines:
         while any(map(started_at_tick, pids.values())):
             time.sleep(1 - time.time() % 1)
             line = machine_counters() | threads.look(pids)
-            line |= {"host": host, "process": {}}
+            line |= {"host": host, "process": {}, "syncs_s": syncs_s[:]}
+            del syncs_s[: len(line["syncs_s"])]
             for name, pid in pids.items():
                 with contextlib.suppress(OSError):
                     line["process"][name] = process_counters(pid)

@@ -120,6 +120,10 @@ def print_use(name: str, group: list[Machine], begin: float, end: float, backlog
     seconds = [second for part in parts for second in part[1:]]
     line("cores by thread", (s["threads"] for s in seconds), 1 / TICKS_PER_S / len(seconds))
     line("threads that wait for a disk", (s["on_disk"] for s in seconds), 1 / len(seconds))
+    syncs_ms = [took * 1e3 for second in seconds for took in second["syncs_s"]]
+    print(
+        "  a small sync, p50 and p99, ms:", *(f"{quantile(syncs_ms, q):.1f}" for q in (0.5, 0.99))
+    )
 
 
 def print_chains(machines: list[Machine], end: float) -> None:

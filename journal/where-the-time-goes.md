@@ -75,3 +75,8 @@ Six office machines at a quarter of the rate and link, without gateways, took 94
 | A slowed site | a pipeline at each end of the diode |
 | One path | one transfer that uses several paths and holders, and moves a slow one's work |
 | Replicas at three positions | a record of what the office shows, so that a read waits for no chain |
+
+## After the two sweeps, the pipelines and the one transfer
+
+The question for separate machines: do these three changes end the rush and the one slow path at full size, where hosts withhold time and ports are short? One machine cannot hold the 134 GB three times, and did not show the tail before.
+The set-up must be the same as above, to compare.
