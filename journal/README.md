@@ -12,9 +12,9 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [Rolling upgrades](rolling-upgrades.md)
 - [Judging a part by the work that it completes](half-dead-parts.md)
 - [Running the stages of CI side by side](ci-side-by-side.md)
+- [What a change costs to try](compile-time.md)
 - [Reading the code against what it relies on](spec-check.md)
 - [Using it from the manual](first-use.md)
-- [What the manual leaves out](fine-print.md)
 
 ## The plant
 
@@ -55,6 +55,8 @@ A page says what was true when it was written. [The manual](../README.md) descri
 ## The office
 
 - [Witnesses for a dead replica](witnesses.md)
+- [The board](board.md), and [switching the office to it](board-switch.md)
+- [Zones](zones.md)
 - [Restarts beside stuck replicas](stuck-replicas.md)
 - [Where an office node's peers are](addresses.md)
 - [From the diode to the replicas](intake.md)
@@ -79,6 +81,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [Resolving a doubted stretch once, and cheap snapshots](doubted-stretch.md)
 - [Two histories are ordered by one rule](two-histories-are-ordered-by-one-rule.md)
 - [Keeping every history](keeping-every-history.md)
+- [The operator declares the order of two histories](declared-order.md)
 
 ## Storage
 
@@ -102,6 +105,8 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [The data path of queries](scans.md)
 - [Small queries: one series over a range](small-queries.md)
 - [Halving what a small query costs the office](small-query-cost.md)
+- [Small statements stay in the node](small-statements.md)
+- [Windows over each series as a stream](window-streams.md)
 - [One exchange with each node](many-sources.md)
 - [Crowds: connections without threads, and workers in order](crowds.md)
 - [Statements that outgrow their memory](spilling.md)
