@@ -19,6 +19,8 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 from harness import BINARY, Node, free_hosts, site_nodes, wait_until  # noqa: E402
 from harness.process import process_stat  # noqa: E402
 
+SETTLE_S = 15  # until the chains count as silent, and the news of that has spread
+
 
 def cpu_seconds(node: Node) -> float:
     stat = process_stat(node.pid)
@@ -53,11 +55,12 @@ def main() -> None:
             return all(r["state"] == "open" for c in chains for r in c["replica_details"])
 
         wait_until(all_open, "open replicas")
-        time.sleep(3)
+        time.sleep(SETTLE_S)
         before = [cpu_seconds(node) for node in nodes]
         time.sleep(options.seconds)
         cores = [(cpu_seconds(n) - spent) / options.seconds for n, spent in zip(nodes, before)]
     print(f"cores a node: median {statistics.median(cores):.3f}, most {max(cores):.3f}")
+    print(f"cores a chain: {sum(cores) / options.chains:.5f}")
 
 
 if __name__ == "__main__":

@@ -36,6 +36,7 @@ def test_the_office_says_that_it_would_survive_a_rack_and_does(tmp_path):
             node.start(wait=False)
         wait_until(asked.status, "the office")
         assert may_stop("a", "60s").stdout == "It is safe to stop all nodes of zone a.\n"
+        assert "to erase its disk" in weir("upgrade", "wait", "--disk", *asked.target).stdout
         assert "no node is in zone 'd'" in may_stop("d", "60s").stderr
         shown = " ".join(weir("status", *asked.target, check=False).stdout.split())
         assert "any one node yes any two nodes no: without office" in shown

@@ -23,7 +23,7 @@ void watch_addresses(Runtime& runtime, const LoadSettings& load, office::Office&
                   [&, status = peers.status()] { watch_addresses(runtime, load, node, status); });
   };
   // Settings with many sources take long to parse, and matter only once a peer is silent.
-  if (std::ranges::all_of(node.rollout().nodes,
+  if (std::ranges::all_of(node.rollout(Rollout::Depth::releases).nodes,
                           [](const auto& one) { return one.second.has_value(); }))
     return take(std::vector<Peer>{});
   runtime.offload(

@@ -129,9 +129,9 @@ void print_nodes(const json::array& nodes) {
 void print_losses(const json::array& losses) {
   if (!losses.empty()) fmt::print("\nWould the office survive the loss of\n");
   for (const json::value& loss : losses) {
-    const std::string lost = !loss.at("zone").is_null() ? "zone " + text(loss.at("zone"))
-                             : loss.at("nodes") == 1    ? "any one node"
-                                                        : "any two nodes";
+    std::string lost = loss.at("nodes") == 1 ? "any one node" : "any two nodes";
+    if (!loss.at("zone").is_null()) lost = "zone " + text(loss.at("zone"));
+    if (loss.at("disk").as_bool()) lost = "any one disk";
     fmt::print("  {:<16} {}\n", lost,
                loss.at("survived").as_bool() ? "yes" : "no: " + text(loss.at("harm")));
   }

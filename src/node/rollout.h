@@ -15,6 +15,9 @@ struct Rollout {
   // A sound node reports more often. An older report may be of a process that has been stopped.
   static constexpr Duration kReportAgeMax = 1500ms;
 
+  // Finding all that is not ready takes time for each chain.
+  enum class Depth : uint8_t { releases, readiness };
+
   struct Release {
     std::string version;
     FormatLevels formats;

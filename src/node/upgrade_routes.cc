@@ -60,8 +60,8 @@ void stop_if_unknown(uint64_t level) {
   std::_Exit(1);
 }
 
-void watch(Runtime& runtime, const std::function<Rollout()>& survey) {
-  const Rollout rollout = survey();
+void watch(Runtime& runtime, const std::function<Rollout(Rollout::Depth)>& survey) {
+  const Rollout rollout = survey(Rollout::Depth::releases);
   for (const auto& [name, release] : rollout.nodes) {
     if (release) stop_if_unknown(release->formats.in_force);
   }
@@ -76,20 +76,22 @@ void watch(Runtime& runtime, const std::function<Rollout()>& survey) {
 
 }  // namespace
 
-void mount_upgrade_routes(Host& host, const std::function<Rollout()>& survey,
+void mount_upgrade_routes(Host& host, const std::function<Rollout(Rollout::Depth)>& survey,
                           const CommitFormats& commit) {
   stop_if_unknown(format_levels().in_force);
   Runtime& runtime = host.environment().runtime;
   runtime.post([&runtime, survey] { watch(runtime, survey); });
   host.http().route("GET", "/status/upgrade", Role::read, [&runtime, survey](const HttpRequest&) {
-    const Result<Rollout> rollout = ask(runtime, survey);
+    const Result<Rollout> rollout =
+        ask(runtime, [survey] { return survey(Rollout::Depth::readiness); });
     return rollout.ok() ? json_response(as_json(*rollout)) : error_response(rollout.status());
   });
   host.http().route("POST", "/admin/upgrade", Role::admin,
                     taking({}, [&runtime, survey, commit](const HttpRequest& request) {
                       // A node that was killed just now must not count.
                       std::this_thread::sleep_for(Rollout::kReportAgeMax + kWatchEvery);
-                      const Result<Rollout> rollout = ask(runtime, survey);
+                      const Result<Rollout> rollout =
+                          ask(runtime, [survey] { return survey(Rollout::Depth::readiness); });
                       const Result<std::string> done =
                           rollout.ok() ? finish(*rollout, request.principal, commit)
                                        : rollout.status();

@@ -12,7 +12,7 @@ using CommitFormats = std::function<Status(const std::string& actor, uint64_t le
 
 // `survey` runs on the loop. This also ends the process, once its site is found to use formats that
 // this program does not know.
-void mount_upgrade_routes(Host& host, const std::function<Rollout()>& survey,
+void mount_upgrade_routes(Host& host, const std::function<Rollout(Rollout::Depth)>& survey,
                           const CommitFormats& commit);
 
 }  // namespace weir

@@ -74,8 +74,8 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
       attester_(environment, calls_, directory_.get()),
       paths_(environment, directory_.get(), roster_),
       door_calls_(environment),
-      replicas_({environment, calls_, exchange_, roster_, roll_call_, attester_}, door_calls_,
-                options_, directory_.get()),
+      replicas_({environment, calls_, exchange_, roll_call_, attester_}, door_calls_, options_,
+                directory_.get(), roster_),
       door_(environment, door_calls_, directory_.get(), roster_),
       intake_(environment, options_, roster_, door_,
               std::bind_front(&ReplicaSet::send_old_export, &replicas_)),
@@ -120,13 +120,15 @@ void Office::tick() {
   }
   door_.tick();
   intake_.tick();
-  publish_readers(false);
+  const std::set<std::string> news = roster_.take_news();
+  publish_readers(false, news);
+  chain_watch_.note(news);
   if (directory_.is_current()) cold_.tick(replicas_, nodes_);
   directory_.tick();
   roll_call_.advance();
   seat_.tick(directory_.is_current());
   if (ticks_ % kTicksPerDiskCheck == 0) disk_.check();
-  if (++ticks_ % kTicksPerSurvey == 0) lag_history_.observe(overview(), now);
+  if (++ticks_ % kTicksPerSurvey == 0) chain_watch_.add_to_history(now);
 }
 
 void Office::watch_directory(std::function<void(const Directory&)> listener) {
@@ -156,6 +158,7 @@ void Office::directory_changed() {
   if (directory().version > 0) readers_.adopt(directory(), nodes_);
   publish_readers(true);
   zones_.adopt(directory(), environment_.runtime.now());
+  chain_watch_.adopt();
   door_.adopt();
   intake_.adopt(directory());
   witness_.adopt();
@@ -185,8 +188,8 @@ void Office::close_gates(const NodeName& witness, bool may_have_restarted) {
   }
 }
 
-void Office::publish_readers(bool directory_is_new) {
-  if (readers_.rank(roster_, paths_, pace_.interval_max(directory_.intended())) ||
+void Office::publish_readers(bool directory_is_new, const std::set<std::string>& news) {
+  if (readers_.rank(roster_, paths_, pace_.interval_max(directory_.intended()), news) ||
       directory_is_new) {
     published_ = std::make_shared<const std::vector<SourceLocation>>(readers_.ranked());
   }
@@ -232,6 +235,8 @@ void Office::send_report() {
                     .failing_reads = replicas_.failing_reads()};
   report.formats = format_levels();
   report.zone = options_.zone;
+  if (ticks_ % kTicksPerSurvey == 0) undelivered_ = intake_.undelivered();
+  report.undelivered = undelivered_;
   report.is_retired = directory().nodes.contains(self()) && directory().is_retired(self());
   report.other_addresses = addresses_.to_report(directory(), roster_);
   report.can_stand_in = roll_call_.state().vouched_for && witness_.is_ready() &&
@@ -252,29 +257,30 @@ void Office::send_report() {
     if (is_deaf(node)) report.alarms.push_back(deaf_alarm(node, record.url, roster_.is_up(node)));
   }
   report.made_at = environment_.runtime.now();
-  NodeReport with_replicas = report;
-  replicas_.add_reports(with_replicas);
-  report.old_copies = with_replicas.old_copies;
-  parts_.note(with_replicas);
-  roster_.note_own_report(report.sequence);
-  roster_.record(self(), std::move(with_replicas));
-  send_to_those_due(std::move(report));
-}
-
-void Office::send_to_those_due(NodeReport report) {
-  const NodeReport& whole = *roster_.report_of(self());
+  report.wall_ns = environment_.runtime.wall_ns();
+  report.follows = ticks_;
+  replicas_.add_reports(report);
   std::set<NodeName> due = guides_;
-  for (NodeName& node : pace_.due_for(whole, self(), directory_.intended(), roster_)) {
+  for (NodeName& node :
+       pace_.due_for(report, parts_.note(report), self(), directory_.intended(), roster_)) {
     due.insert(std::move(node));
   }
-  std::map<NodeName, Stamp> stamps;
-  for (const NodeName& node : due) stamps[node] = stamped_.stamp_for(node);
+  roster_.note_own_report(report.sequence);
+  const Echo own{report.sequence};
+  roster_.record(self(), std::move(report), own);
+  send_to(due);
+}
+
+void Office::send_to(const std::set<NodeName>& due) {
   if (due.empty()) return;
   const auto own = nodes_.find(self());
-  ReportMessage message{std::move(report), directory_.report(roll_call_.state().vouched_for),
-                        own == nodes_.end() ? NodeRecord{} : own->second, roster_.echoes(), stamps};
+  ReportMessage message{*roster_.last_report_of(self()),
+                        directory_.report(roll_call_.state().vouched_for),
+                        own == nodes_.end() ? NodeRecord{} : own->second};
   for (const NodeName& node : due) {
-    message.replicas = parts_.part_for(node, self(), whole, directory_.intended(), roster_);
+    message.echo = roster_.echo_for(node);
+    message.stamp = stamped_.stamp_for(node);
+    message.replicas = parts_.part_for(node, self(), directory_.intended(), roster_);
     environment_.transport.send(node, kReportChannel, tagged::encode(message));
   }
 }
@@ -282,7 +288,7 @@ void Office::send_to_those_due(NodeReport report) {
 void Office::receive_report(bool is_proven, const NodeName& from, std::string_view message) {
   Result<ReportMessage> received = tagged::decode<ReportMessage>(message);
   if (!received.ok()) return;
-  auto& [report, copy, sender, echoes, stamps, replicas] = *received;
+  auto& [report, copy, sender, echo, stamp, replicas] = *received;
   if (!replicas.add_to(report).ok()) return;
   const bool counts = directory_.hear(from, std::move(copy));
   // An empty or old disk may know none of the office's present nodes, or not where they are now.
@@ -297,8 +303,14 @@ void Office::receive_report(bool is_proven, const NodeName& from, std::string_vi
   // It may be from a copy of the office, while the node itself is down.
   if (!is_proven) unproven_at_[from] = environment_.runtime.now();
   if (!counts || !is_proven) return;
-  stamped_.hear(from, stamps[self()]);
-  roster_.record(from, std::move(report), echoes[self()]);
+  stamped_.hear(from, stamp);
+  if (echo.boot != boot_) echo = {};
+  parts_.hear(from, report.boot, echo);
+  std::vector<std::string> told;
+  told.reserve(report.replicas.size());
+  for (const auto& [source, replica] : report.replicas) told.push_back(source);
+  roster_.record(from, std::move(report), echo);
+  for (const std::string& source : told) replicas_.hear_of(source);
 }
 
 void Office::take_file(SharedBytes bytes, Callback<Result<Receipt>> done, Duration upload_took,
@@ -489,17 +501,13 @@ std::vector<std::pair<std::string, Alarm>> Office::own_alarms() const {
   }
   if (std::optional<Alarm> alarm = zones_.alarm(environment_.runtime.now()))
     alarms.emplace_back("", *std::move(alarm));
-  const Overview all = overview();
+  const Overview all = survey_nodes(directory(), nodes_, roster_);
   for (const NodeView& node : all.nodes) {
     if (node.down_alarm) alarms.emplace_back(node.name, *node.down_alarm);
     if (!node.report || node.name == self()) continue;
     for (const Alarm& alarm : node.report->alarms) alarms.emplace_back(node.name, alarm);
   }
-  for (const ChainView& chain : all.chains) {
-    for (const ChainAlarm& alarm : chain.report.alarms) {
-      if (alarm.alarm.code != kNotYetHeard) alarms.emplace_back(chain.source, alarm.alarm);
-    }
-  }
+  chain_watch_.add_alarms(environment_.runtime.now(), alarms);
   return alarms;
 }
 

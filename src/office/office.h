@@ -25,7 +25,7 @@
 #include "office/intake/intake.h"
 #include "office/replica/replica_set.h"
 #include "office/replica/witness.h"
-#include "office/status/overview.h"
+#include "office/status/chain_watch.h"
 #include "office/status/rollout.h"
 #include "query/sensors/sensor_history.h"
 
@@ -86,7 +86,9 @@ class Office final : public Sources {
                  Callback<Result<std::string>> done);
   // The same for this node's copy of the directory, or its seat in the log.
   Result<std::string> open_directory_gate(const std::string& actor);
-  Rollout rollout() const { return survey_rollout(directory(), roster_); }
+  Rollout rollout(Rollout::Depth depth = Rollout::Depth::readiness) const {
+    return survey_rollout(directory(), roster_, depth);
+  }
   // As Host::on_stop.
   bool prepare_to_stop() { return seat_.log() == nullptr || seat_.log()->prepare_to_stop(); }
 
@@ -94,7 +96,7 @@ class Office final : public Sources {
   void check_invariants() const;
   Overview overview(std::string_view only_source = {}) const;
   std::vector<PossibleLoss> losses() const { return survey_losses(directory(), roster_); }
-  const LagHistory& lag_history() const { return lag_history_; }
+  const LagHistory::Steps& lag_history() const { return chain_watch_.history(); }
   // Those that this node is the one to raise, by source, or by "" for the rest.
   std::vector<std::pair<std::string, Alarm>> own_alarms() const;
   void report(Metrics& metrics) const;
@@ -103,6 +105,8 @@ class Office final : public Sources {
   const ColdTier& cold() const { return cold_; }
   // Null unless this node holds the chain.
   Replica* replica(const std::string& source) const { return replicas_.find(source); }
+  // The same, for a command whose effect the other nodes must soon hear of.
+  Replica* wake_replica(const std::string& source) { return replicas_.wake(source); }
 
  private:
   Office(Environment environment, OfficeOptions options, DirectoryCopy::Opened opened);
@@ -113,11 +117,11 @@ class Office final : public Sources {
   void directory_changed();
   void close_gates(const NodeName& witness, bool may_have_restarted);
   void read(const std::string& source, bool may_give_way, Callback<Result<PinnedSource>> done);
-  void publish_readers(bool directory_is_new);
+  void publish_readers(bool directory_is_new, const std::set<std::string>& news = {});
   std::unique_ptr<DirectoryLog> make_log(const NodeName& seat);
   bool is_deaf(const NodeName& node);
   void send_report();
-  void send_to_those_due(NodeReport report);
+  void send_to(const std::set<NodeName>& due);
   void receive_report(bool is_proven, const NodeName& from, std::string_view message);
   void audit_gate(const std::string& source, const std::string& nodes, const std::string& actor);
   void send_to_leader(const OfficeCommand& command, Duration given_at,
@@ -159,11 +163,12 @@ class Office final : public Sources {
   Intake intake_;
   DiskWatch disk_;
   DiskJudge disk_judge_;
-  LagHistory lag_history_;
+  mutable ChainWatch chain_watch_{directory_.get(), nodes_, roster_};  // a cache
   ZoneWatch zones_;
   std::map<NodeName, int64_t> deaf_for_ticks_;
   std::map<NodeName, Duration> unproven_at_;  // when such a report last came
   Duration client_seen_at_ = Duration::min();
+  std::set<std::string> undelivered_;  // as Intake has lately said
   uint64_t ticks_ = 0;
 };
 

@@ -34,7 +34,7 @@ HttpResponse status(Runtime& runtime, const Office& office, const HttpRequest& r
                              history_of = request.parameter("history_of")] {
     const std::set<std::string> listed = absl::StrSplit(history_of, ',');
     LagHistory::Steps history;
-    for (const auto& [name, steps] : office.lag_history().steps()) {
+    for (const auto& [name, steps] : office.lag_history()) {
       const bool is_shown = source.empty() || source == name;
       if ((with_history && is_shown) || listed.contains(name)) history.emplace(name, steps);
     }
@@ -124,7 +124,7 @@ HttpResponse retention(Runtime& runtime, Office& office, const HttpRequest& requ
   });
   if (!current.ok()) return say(current);
   const auto find = [&office, source]() -> Result<Store*> {
-    Replica* replica = office.replica(source);
+    Replica* replica = office.wake_replica(source);
     if (replica != nullptr && replica->report().state == ReplicaState::open)
       return &replica->store();
     return unavailable("this node has no open copy of {}", source);
@@ -227,7 +227,7 @@ void mount_office(Host& host, Office& office) {
   mount_cold_route(host, office);
   mount_sensor_routes(host, office);
   mount_upgrade_routes(
-      host, [&office] { return office.rollout(); },
+      host, [&office](Rollout::Depth depth) { return office.rollout(depth); },
       [&](const std::string& actor, uint64_t level) {
         return run(runtime, office, {"upgrade", {{"level", std::to_string(level)}}, {}, actor})
             .status();

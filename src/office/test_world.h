@@ -66,7 +66,9 @@ class World {
     options.data_folder = "/data";
     options.seed = seed_directory(peers, sources, options_.zones);
     if (options_.zones.contains(name)) options.zone = options_.zones.at(name);
-    return Office::open(host.environment(), options).value();
+    const Environment own = host.environment();
+    FileSystem& disk = disks.contains(name) ? *disks.at(name) : own.fs;
+    return Office::open({own.runtime, disk, own.transport}, options).value();
   }
   // In the settings of each node that starts from now on.
   void list_in_settings(const NodeName& name) { peers_.push_back(peer(name)); }
@@ -234,6 +236,7 @@ class World {
 
   fake::Scheduler scheduler;
   fake::Network network;
+  std::map<NodeName, FileSystem*> disks;  // in place of a machine's own, from its next start
 
  private:
   struct Node {

@@ -211,6 +211,17 @@ void Headquarters::remove_unshown_copies(const std::string& source, const Bounda
   run_.run_for(1s);  // for its old reports to give way
 }
 
+void Headquarters::raise_held_max() {
+  const uint64_t usual = StoreOptions().held_bytes_max;
+  for (const auto& node : nodes_) {
+    if (std::exchange(node->options.chain.store.held_bytes_max, usual) == usual) return;
+    run_.note("{}: the operator raises office.held_max", node->name());
+    site_.crash(*node, false);
+  }
+  site_.start_all();
+  run_.run_for(1s);  // for their old reports to give way
+}
+
 void Headquarters::drain_or_restore_a_node() {
   const OfficeNode* asked = any_running();
   if (asked == nullptr) return;

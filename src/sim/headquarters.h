@@ -44,6 +44,8 @@ class Headquarters {
   // Stops the nodes whose copy of `source` differs from one that has `shown`, removes those copies,
   // and starts the nodes again.
   void remove_unshown_copies(const std::string& source, const Boundary& shown);
+  // In a cramped office, and with a restart of all its nodes.
+  void raise_held_max();
   void drain_or_restore_a_node();
   // One replica is cut off `meanwhile`. Then one of the others dies and one forgets, so that only
   // the witnesses know what was shown.

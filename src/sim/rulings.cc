@@ -16,6 +16,14 @@ void Chain::answer_alarms(const office::ChainView& chain) {
     office_.remove_unshown_copies(source_, shown_last_);
   }
   const office::ChainState state = chain.report.state;
+  // A move waits for as long as the new replica has no room for what a ruling has left out.
+  if (state == office::ChainState::live && !chain.breaks.empty() &&
+      std::ranges::any_of(chain.replicas, &office::ReplicaView::joining) &&
+      std::ranges::any_of(chain.report.alarms, [](const auto& raised) {
+        return raised.alarm.code == "copies_missing";
+      })) {
+    office_.raise_held_max();
+  }
   if (state != office::ChainState::halted && state != office::ChainState::forked) return;
   if (chain.report.alarms.empty()) return fail("P4: the chain has stopped with no alarm");
   if (state == office::ChainState::forked && break_allowed_) rule(chain.report);

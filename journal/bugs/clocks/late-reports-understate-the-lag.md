@@ -1,11 +1,13 @@
-# Reports that arrive late understate the lag
+# Reports that arrive late understated the lag
 
-**Open.** No fix has been tried.
+**Found by** an independent test of the lag in `/status`, and again by a record of clients under faults.
 
-**Found by** an independent test of the lag in `/status`.
+**Symptom.** One replica's reports reached another node 2 s late, and the diode stopped. That node showed a lag of 3 s for 5. A node that had just woken from a pause of 12 s showed one that was 4 to 7 s too low.
 
-**Symptom.** One replica's reports reached another node 2 s late, and the diode stopped while the plant went on saving. That node's `/status` understated the lag by more than the 1 s that the basis `clocks` allows.
+**Cause.** A report's age was counted from its arrival, and the time in which the receiver did not run was left out. That is right for judging whether a node is down, and wrong for a lag. On a node with many replicas there was a third case: an entry could be 2.4 s old, and kept its lag meanwhile.
 
-**Cause.** `Roster::record` counts a report's age from its arrival, so its time on the way is left out. `merge` in `src/office/status/overview.cc` then takes the least lag among the replicas, which is the late report's.
+**Fix.** Each report echoes the receiver's monotonic clock from the last report that went the other way, plus the time for which the sender has held that. No report is older than that reading, so its age has a bound that needs no wall clock.
+The bound is loose by a round trip, so the receiver keeps the best one, less what clocks can drift. A replica also says whether its lag is growing, and corrects that word when it is half a second off.
+After its wall clock has leapt, a node may have been suspended, and marks each lag as a lower bound until that replica's node has echoed it again.
 
-**Test.** `Overview.KnownBugReportsThatArriveLateUnderstateTheLag` is expected to fail. It delays all messages between the nodes by 2 s. After 5 s without a file, the status shows a lag of 3 s.
+**Tests.** `Overview.ReportsThatArriveLateDoNotUnderstateTheLag`, `Overview.NorDoesANodeThatHasJustWoken` and `RestingReplicas.EveryNodeShowsTheLagOfADeadLinkAndSoonItsEnd`.

@@ -10,7 +10,9 @@ A span that only passes through does not count, so the state is steady while a d
 
 **What failed on the way.** With only that, the script still lost data in one run of two. Other nodes showed `drained` for a moment, from a report that the node had made before it learnt of its retirement. So its report must now be of the current directory. An independent test then saw `drained` for a moment after each restart, so its reports of the first 3 s do not count either.
 
-Another independent test saw it on a disk that took 5 s to list. So the node also raises `drain_waits` until it has listed its cache: `DrainingALandingNode.NorIfItRestartsOnASlowDisk`. A listing that fails still counts as empty.
+Another independent test saw it on a disk that took 5 s to list. So the node also raises `drain_waits` until it has listed its cache: `DrainingALandingNode.NorIfItRestartsOnASlowDisk`. A listing that failed still counted as empty, in five places. All of them now go through one watch, and the node is not `drained` until it has started again and listed them: `NorIfItCannotListAFolderOfItsCache`.
+
+The same spans were lost with a disk that was replaced, unless the operator had read a metric first. Each node now reports what only it has, `weir status` shows that, and `weir upgrade wait --disk` waits for it. A disk that dies still takes them along, and they must come from the plant again. To end that, they need a second copy.
 
 **Cost.** Such a node stays until the gap is filled, or the replicas have room.
 

@@ -13,7 +13,7 @@ An independent test of the fix found that a node which hears too few replicas st
 
 **Cost.** While a replica that trailed is down, `applied` goes by the trial reads, and so can be a second old.
 
-**Left.** A replica that gets stuck only after the status's node has stopped hearing it still counts as dead. `applied` can then be ahead by the second since the last trial read, if the other two also lose each other.
-To go by reads alone whenever a replica is unheard would mend that, but make `applied` up to 3 s old after every ordinary death of a node. That was not built. `EarlierReadsStatus.KnownBugItPassesOverOneThatGotStuckUnheard` is expected to fail.
+**A second case.** A replica that got stuck only after the status's node had stopped hearing it counted as dead. `applied` was then ahead by the second since the last trial read, if the other two also lost each other.
+Now every replica that is not heard counts with its last report, so `applied` goes by what reads have shown. That makes it up to a second old while a node is down, which its definition allows. `EarlierReadsStatus.ItAllowsForOneThatGotStuckUnheard` failed before, and tries each moment between two trial reads.
 
 **Tests.** `EarlierReadWithoutWitnesses.TheStatusCountsNoConfirmationThatWasLost`, `NorDoesItPassOverAStuckReplicaWhoseReportIsLate` and `NorAtANodeThatIsCutOffFromBoth`.

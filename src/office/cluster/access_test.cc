@@ -366,13 +366,13 @@ TEST(Access, ANodeThatWakesFromAFreezeTakesNoFileUntilAPeerAnswersIt) {
   const SourceRecord source{.placement = {.replicas = {"o1", "o2", "o3"}}};
   Roster roster(0s);
   roster.note_own_report(5);
-  roster.record("o2", {.sequence = 1, .directory_version = 1}, 5);
+  roster.record("o2", {.sequence = 1, .directory_version = 1}, {5});
   EXPECT_TRUE(knows_keys_of(source, "o1", directory, roster));
   roster.tick(10s);
   EXPECT_FALSE(knows_keys_of(source, "o1", directory, roster));
-  roster.record("o2", {.sequence = 2, .directory_version = 1}, 5);
+  roster.record("o2", {.sequence = 2, .directory_version = 1}, {5});
   EXPECT_FALSE(knows_keys_of(source, "o1", directory, roster));
-  roster.record("o2", {.sequence = 99, .directory_version = 1}, 6);
+  roster.record("o2", {.sequence = 99, .directory_version = 1}, {6});
   EXPECT_TRUE(knows_keys_of(source, "o1", directory, roster));
 }
 

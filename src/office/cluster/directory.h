@@ -14,10 +14,12 @@
 #include "base/transport.h"
 #include "node/tokens.h"
 #include "office/cluster/access.h"
-#include "office/cluster/report.h"
+#include "office/cluster/history_facts.h"
 #include "office/cluster/retirement.h"
+#include "office/lag/lag.h"
 #include "query/sensors/sensor_edit.h"
 #include "store/common/descent.h"
+#include "store/common/options.h"
 #include "store/common/range.h"
 
 namespace weir::office {

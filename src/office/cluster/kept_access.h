@@ -7,6 +7,7 @@
 // remembers, and otherwise all that it does not name is revoked, on every node.
 #pragma once
 
+#include "base/file_system.h"
 #include "office/cluster/directory.h"
 
 namespace weir::office {

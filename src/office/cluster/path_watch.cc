@@ -20,7 +20,7 @@ constexpr Duration kLostInAHurryAfter = 300ms;
 constexpr Duration kAloneAfter = 1s;
 constexpr int kCutAlarmAfterTicks = 70;
 
-struct Echo {
+struct PathEcho {
   static constexpr uint8_t kId = 1;
   using Reply = std::string;
 
@@ -36,8 +36,8 @@ PathWatch::PathWatch(Environment environment, const Directory& directory, const 
       large_(environment, "office-paths"),
       small_(environment, "office-paths-small") {
   for (Calls* calls : {&large_, &small_}) {
-    calls->serve<Echo>(
-        [](const NodeName&, const Echo& echo, auto respond) { respond(echo.padding); });
+    calls->serve<PathEcho>(
+        [](const NodeName&, const PathEcho& echo, auto respond) { respond(echo.padding); });
   }
 }
 
@@ -68,13 +68,13 @@ bool PathWatch::is_alone() const {
 void PathWatch::try_both_sizes(const NodeName& node) {
   if (node == environment_.transport.self()) return;
   const auto small_passed = std::make_shared<bool>();
-  large_.call(node, Echo{std::string(kLargeBytes, ' ')}, kLostInAHurryAfter,
+  large_.call(node, PathEcho{std::string(kLargeBytes, ' ')}, kLostInAHurryAfter,
               [this, small_passed](const Result<std::string>& echo) {
                 if (echo.ok()) ticks_since_echo_ = only_small_passed_ = 0;
                 if (!echo.ok() && *small_passed && ticks_since_echo_ >= kHurryAfterTicks)
                   ++only_small_passed_;
               });
-  small_.call(node, Echo{}, kSlowFrom,
+  small_.call(node, PathEcho{}, kSlowFrom,
               [small_passed](const Result<std::string>& echo) { *small_passed = echo.ok(); });
 }
 
@@ -113,12 +113,12 @@ void PathWatch::try_path(const NodeName& node) {
                  : Path{};
       return;
     }
-    small_.call(node, Echo{}, kLostAfter, [&path](const Result<std::string>& small) {
+    small_.call(node, PathEcho{}, kLostAfter, [&path](const Result<std::string>& small) {
       path = {.slow_tries = small.ok() ? kSlowAfterTries : 0,
               .only_small_passed = small.ok() ? path.only_small_passed + 1 : 0};
     });
   };
-  large_.call(node, Echo{std::string(kLargeBytes, ' ')}, kLostAfter, std::move(tried));
+  large_.call(node, PathEcho{std::string(kLargeBytes, ' ')}, kLostAfter, std::move(tried));
 }
 
 bool PathWatch::is_slow(const NodeName& node) const {

@@ -19,7 +19,7 @@ struct CopyReport {
   bool remembers_access = false;
   bool stands_aside = false;  // it has a keep list, or a file that it cannot read
   bool has_unread_file = false;
-  int64_t wall_ns = 0;       // 0 from release 0.4.0
+  int64_t wall_ns = 0;
   bool lacked_note = false;  // it started with data, and no access file
 };
 
@@ -28,9 +28,9 @@ struct ReportMessage {
   NodeReport report;
   CopyReport copy;
   NodeRecord sender;
-  std::map<NodeName, uint64_t> echoes;  // as in Roster
-  std::map<NodeName, Stamp> stamps;     // by receiver
-  ReportPart replicas;                  // of `report`
+  Echo echo;
+  Stamp stamp;
+  ReportPart replicas;  // of `report`
 };
 
 class PeerCopies {

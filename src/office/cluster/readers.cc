@@ -5,7 +5,6 @@
 namespace weir::office {
 namespace {
 
-constexpr size_t kChainsAtOnce = 200;
 constexpr Duration kLostAfter = 5s;
 
 // Least for a replica that can answer soonest: open, lately heard from, without a gap, and quick.
@@ -81,7 +80,7 @@ void Readers::adopt(const Directory& directory, const std::map<NodeName, NodeRec
   ranked_ = preferred_;
   node_faults_.clear();
   // No node is in this state, so all chains are ranked next.
-  for (const auto& [node, record] : nodes) node_faults_[node] = {true, true, true, true};
+  for (const auto& [node, record] : nodes) node_faults_[node] = {true, true, true, true, true};
 }
 
 bool Readers::lacks_replicas(const std::string& source) const {
@@ -89,38 +88,51 @@ bool Readers::lacks_replicas(const std::string& source) const {
   return chain != ranked_.end() && chain->source == source && chain->lacks_replicas;
 }
 
-bool Readers::rank(const Roster& roster, const PathWatch& paths, Duration report_interval) {
-  const Duration late = report_interval + 2 * Roster::kReportEvery;
-  bool changed = false;
+bool Readers::rank_chain(size_t chain, const Roster& roster, const PathWatch& paths,
+                         Duration late) {
+  const SourceLocation& preferred = preferred_[chain];
   std::vector<std::pair<decltype(handicap(roster, paths, {}, {}, late)), const ReplicaAddress*>>
       order;
-  size_t count = std::min(preferred_.size(), kChainsAtOnce);
+  order.reserve(preferred.replicas.size());
+  for (const ReplicaAddress& replica : preferred.replicas) {
+    order.emplace_back(handicap(roster, paths, replica.node, preferred.source, late), &replica);
+  }
+  const size_t lost = std::ranges::count_if(preferred.replicas, [&](const ReplicaAddress& replica) {
+    return roster.silent_for(replica.node) >= kLostAfter;
+  });
+  const bool lacks = 2 * lost > preferred.replicas.size();
+  bool changed = std::exchange(ranked_[chain].lacks_replicas, lacks) != lacks;
+  std::ranges::sort(order);  // equal handicaps keep their order, which is that of the pointers
+  for (size_t place = 0; place < order.size(); ++place) {
+    ReplicaAddress& shown = ranked_[chain].replicas[place];
+    if (shown.node == order[place].second->node) continue;
+    shown = *order[place].second;
+    changed = true;
+  }
+  return changed;
+}
+
+bool Readers::rank(const Roster& roster, const PathWatch& paths, Duration report_interval,
+                   const std::set<std::string>& news) {
+  const Duration late = report_interval + 2 * Roster::kReportEvery;
+  bool ranks_all = false;
   for (auto& [node, known] : node_faults_) {
     const NodeReport* report = roster.report_of(node);
+    const Duration silence = roster.silent_for(node);
     const std::array faults{report == nullptr, report != nullptr && report->disk_is_slow,
-                            roster.silent_for(node) >= late, paths.is_slow(node)};
-    if (std::exchange(known, faults) != faults) count = preferred_.size();
+                            silence >= late, silence >= kLostAfter, paths.is_slow(node)};
+    ranks_all |= std::exchange(known, faults) != faults;
   }
-  for (; count > 0; --count) {
-    const size_t chain = next_chain_++ % preferred_.size();
-    const SourceLocation& preferred = preferred_[chain];
-    order.clear();
-    for (const ReplicaAddress& replica : preferred.replicas) {
-      order.emplace_back(handicap(roster, paths, replica.node, preferred.source, late), &replica);
-    }
-    const size_t lost =
-        std::ranges::count_if(preferred.replicas, [&](const ReplicaAddress& replica) {
-          return roster.silent_for(replica.node) >= kLostAfter;
-        });
-    const bool lacks = 2 * lost > preferred.replicas.size();
-    changed |= std::exchange(ranked_[chain].lacks_replicas, lacks) != lacks;
-    std::ranges::sort(order);  // equal handicaps keep their order, which is that of the pointers
-    for (size_t place = 0; place < order.size(); ++place) {
-      ReplicaAddress& shown = ranked_[chain].replicas[place];
-      if (shown.node == order[place].second->node) continue;
-      shown = *order[place].second;
-      changed = true;
-    }
+  bool changed = false;
+  if (ranks_all) {
+    for (size_t chain = 0; chain < preferred_.size(); ++chain)
+      changed |= rank_chain(chain, roster, paths, late);
+    return changed;
+  }
+  for (const std::string& source : news) {
+    const auto chain = std::ranges::lower_bound(preferred_, source, {}, &SourceLocation::source);
+    if (chain != preferred_.end())
+      changed |= rank_chain(chain - preferred_.begin(), roster, paths, late);
   }
   return changed;
 }

@@ -15,19 +15,21 @@ class Readers {
   // `nodes` gives the addresses.
   void adopt(const Directory& directory, const std::map<NodeName, NodeRecord>& nodes);
   // Puts each chain's replicas in order, and says whether that has changed. A sound node reports
-  // at least every `report_interval`. Many chains take turns, unless a node's condition has
-  // changed.
-  bool rank(const Roster& roster, const PathWatch& paths, Duration report_interval);
+  // at least every `report_interval`. It looks only at the chains that have `news`, unless a node's
+  // condition has changed.
+  bool rank(const Roster& roster, const PathWatch& paths, Duration report_interval,
+            const std::set<std::string>& news);
 
   // Every source with its replicas, best first.
   const std::vector<SourceLocation>& ranked() const { return ranked_; }
   bool lacks_replicas(const std::string& source) const;
 
  private:
+  bool rank_chain(size_t chain, const Roster& roster, const PathWatch& paths, Duration late);
+
   std::vector<SourceLocation> preferred_;  // the order while all are sound
   std::vector<SourceLocation> ranked_;
-  std::map<NodeName, std::array<bool, 4>> node_faults_;  // as of the last ranking
-  size_t next_chain_ = 0;
+  std::map<NodeName, std::array<bool, 5>> node_faults_;  // as of the last ranking
 };
 
 }  // namespace weir::office

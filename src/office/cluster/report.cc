@@ -3,17 +3,9 @@
 #include <algorithm>
 #include <array>
 
+#include "office/cluster/enum_names.h"
+
 namespace weir::office {
-namespace {
-
-// A report from a later release may hold a value that this one does not know.
-template <class Enum, size_t Count>
-std::string_view name_in(const std::array<std::string_view, Count>& names, Enum value) {
-  const auto index = static_cast<size_t>(value);
-  return index < Count ? names[index] : "unknown";
-}
-
-}  // namespace
 
 std::string_view name_of(ChainState state) {
   return name_in(std::to_array<std::string_view>(
@@ -25,16 +17,6 @@ std::string_view name_of(ReplicaState state) {
   return name_in(std::to_array<std::string_view>(
                      {"open", "gated", "joining", "leaving", "diverged", "failed"}),
                  state);
-}
-
-std::string_view name_of(LagBasis basis) {
-  return name_in(std::to_array<std::string_view>({"clocks", "least_delay"}), basis);
-}
-
-std::string_view name_of(Leg leg) {
-  return name_in(std::to_array<std::string_view>(
-                     {"none", "plant", "diode", "gateway", "wan", "office", "gateway_or_wan"}),
-                 leg);
 }
 
 std::string describe(const std::vector<LeftRun>& runs) {

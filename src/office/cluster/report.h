@@ -1,5 +1,6 @@
-// What each office node tells the others (report_pace.h). Reports steer files, repairs, moves and
-// the status page. They may be stale, so no read and no gate ever rests on one.
+// What each office node tells the others of its progress (report_pace.h). It steers files, repairs
+// and moves. It may be stale, so no read and no gate ever rests on it. What is only for people is
+// in chain_report.h.
 #pragma once
 
 #include <map>
@@ -14,12 +15,10 @@
 #include "base/transport.h"
 #include "base/wire.h"
 #include "link/format/keys.h"
-#include "link/format/manifest.h"
+#include "office/cluster/history_facts.h"
 #include "office/lag/lag.h"
 #include "query/time_doubt.h"
-#include "store/common/descent.h"
 #include "store/common/holdings.h"
-#include "store/common/lineage_break.h"
 #include "store/common/options.h"
 #include "store/common/runs.h"
 
@@ -39,7 +38,6 @@ enum class ReplicaState : uint8_t {
   failed,    // its store cannot be opened
 };
 std::string_view name_of(ReplicaState state);
-std::string_view name_of(LagBasis basis);
 
 struct GapReport {
   Position first;  // shown positions
@@ -56,145 +54,10 @@ struct CatchUp {
   bool office_is_slower = false;  // than the link
 };
 
-struct LinkReport {
-  uint64_t files = 0;
-  uint64_t files_lost = 0;
-  uint64_t files_rebuilt = 0;
-  double loss = 0;
-  double files_per_second = 0;
-  double bytes_per_second = 0;
-};
-
-// A gateway speaks every second. After the first of these its word is stale, and after the second
-// it is missed.
-inline constexpr Duration kGatewayQuiet = 3s;
-inline constexpr Duration kGatewaySilent = 10s;
-
-// A gateway outside the office, by its own word.
-struct GatewayReport {
-  std::string name;
-  Duration silent_for{};
-  std::optional<Duration> diode_silent_for;
-  uint64_t waiting_bytes = 0;
-  bool has_alarms = false;
-};
-
-// The parts of a chain's way, in order.
-enum class Leg : uint8_t { none, plant, diode, gateway, wan, office, gateway_or_wan };
-std::string_view name_of(Leg leg);
-
-// One of a plant's several diodes.
-struct DiodeReport {
-  LinkReport link;
-  bool silent = false;
-  std::optional<Duration> lag;  // what the chain's would be with this one alone, and no gap
-  std::optional<Duration> catch_up;
-};
-
 struct ChainAlarm {
   Alarm alarm;
   std::string resend_code;  // empty unless a resend would help
   std::optional<int64_t> resend_until_ns;
-};
-
-// That another history claims a source. It lasts until an operator's next ruling on the chain.
-struct Fork {
-  uint64_t rulings = 0;  // how many there had been
-  int64_t found_ns = 0;
-  std::string evidence;
-  wire::Retired<std::vector<uint64_t>> rival_epochs;
-
-  bool operator==(const Fork&) const = default;
-};
-
-// A boundary of a history, from after it parted from the one that is shown.
-struct Tip {
-  uint64_t epoch = 0;  // of the plant that was sending it
-  Landmark landmark;
-
-  auto operator<=>(const Tip&) const = default;
-};
-
-// Which way the last ruling on a fork has chosen through the tree of a chain's histories.
-struct Path {
-  Descent head;
-  std::set<Tip> set_aside;
-};
-
-// A history that a dismissal could keep.
-struct Choice {
-  Path path;
-  std::set<uint64_t> retired_epochs;
-  bool is_being_sent = false;
-};
-
-// Spans in a replica's pool that follow each other, and that the chain's path leaves out.
-struct LeftRun {
-  Position after;
-  Landmark last;
-  uint64_t bytes = 0;
-};
-std::string describe(const std::vector<LeftRun>& runs);
-
-// One unbroken run of such spans, and the break that would show it.
-struct Admission {
-  LineageBreak facts;  // less the old lineage's end, and who ruled when and why
-  Boundary last;
-  uint64_t epoch = 0;  // of the head that leads to it, if one does
-};
-
-// The history that a new lineage would follow.
-struct Successor {
-  LineageBreak facts;                    // less the old lineage's end, and who ruled when and why
-  std::optional<Descent> rival;          // if it is another history
-  std::vector<uint64_t> retired_epochs;  // whose files are then mere replays
-  bool parting_unseen = false;  // it may have parted in a range that has expired or was given up
-  bool plant_has_gap = false;   // so that a resend would make the break needless
-  bool contested = false;       // the old history is still being sent as well
-  std::optional<uint64_t> splits_era;  // if it gives up a gap in this earlier era
-  std::optional<int64_t> began_ns;     // as in BreakRecord
-  std::optional<Duration> silent_for;  // of the rival, if this replica has heard it
-  std::set<Tip> set_aside;
-  // The old history, if it goes beyond what is applied. Then the shown positions from its first gap
-  // to its last, the rival's code for those that it may have, and the break that skips the next.
-  std::optional<Descent> old;
-  std::optional<Range> old_gaps;
-  std::string resend_code;
-  std::optional<LineageBreak> past_gap;
-  // The plant positions of received spans that neither history is proved to have.
-  std::optional<Range> left_out;
-  // The rival's newest file is stamped before the old history's last write.
-  bool may_be_late = false;
-};
-
-// A chain as one replica sees it.
-struct ChainReport {
-  ChainState state = ChainState::silent;
-  std::optional<Duration> lag;
-  LagBasis lag_basis = LagBasis::least_delay;
-  std::string lag_unknown;  // why
-  std::optional<Duration> clock_offset;
-  std::optional<PlantClock> plant_clock;
-  std::optional<Duration> silent_for;
-  Position newest;  // shown
-  std::optional<int64_t> complete_through_ns;
-  std::vector<GapReport> gaps;
-  std::optional<CatchUp> catch_up;
-  std::vector<ChainAlarm> alarms;
-  LinkReport link;
-  std::optional<KeptBudget> budget;
-  std::optional<PlantHealth> plant;
-  bool plant_has_quorum = true;
-  std::optional<Successor> successor;  // only while halted or forked
-  std::vector<GatewayReport> gateways;
-  Leg at_fault = Leg::none;
-  std::vector<DiodeReport> diodes;  // empty if there is but one
-};
-
-// What a read shows that ends at an earlier point (replica/quorum_read.h).
-struct EarlierFigures {
-  std::optional<Duration> lag;
-  std::optional<int64_t> complete_through_ns;
 };
 
 // A `complete_through` that a replica withholds.
@@ -202,6 +65,21 @@ struct WithheldTime {
   int64_t through_ns = 0;
   TimeDoubt doubt{};
   int64_t now_ns = 0;  // by the median of the replicas' clocks
+};
+
+// The members of a ChainReport that others act on.
+struct ChainProgress {
+  ChainState state = ChainState::silent;
+  std::optional<Duration> lag;
+  std::optional<Duration> clock_offset;
+  std::optional<PlantClock> plant_clock;
+  Position newest;  // shown
+  std::optional<int64_t> complete_through_ns;
+  std::vector<GapReport> gaps;
+  std::optional<CatchUp> catch_up;
+  std::optional<Successor> successor;  // only while halted or forked
+  std::optional<ChainAlarm> halt;      // which a peer that has just started takes over
+  bool has_two_diodes = false;
 };
 
 struct ReplicaReport {
@@ -231,11 +109,9 @@ struct ReplicaReport {
   std::vector<Choice> choices;  // while forked, as ForkWatch::choices
   Runs pooled;                  // while forked, of whichever history
   std::vector<LeftRun> left_out;
-  std::vector<Alarm> alarms;        // about this copy, not the chain
   std::optional<int64_t> given_ns;  // no read here has given a later `complete_through`
   Position agreed;                  // the furthest of its own that a read with it has shown
-  std::optional<EarlierFigures> earlier_read;  // if its last read ended at an earlier point
-  ChainReport chain;
+  ChainProgress chain;
   std::optional<WithheldTime> withheld;
   bool hears_nothing = false;             // for long, by its own count
   std::optional<double> rows_per_second;  // these two as in StoreStats
@@ -254,6 +130,12 @@ struct ReplicaReport {
   std::vector<Admission> admissible;          // of `left_out`, once it has been read
   bool pool_is_full = false;                  // so it copies no more from its peers
   std::vector<Successor> further_successors;  // while forked, as ForkWatch gives them
+  bool cannot_copy = false;        // what it lacks of a peer's, and has lacked for some time
+  bool has_long_withheld = false;  // for as long as its alarm waits
+  Duration made_at{};              // by its node's monotonic clock
+  uint64_t gist = 0;               // changes with what all nodes should hear of at once
+  uint64_t lag_corrections = 0;    // as in lag/told_lag.h
+  SharedBytes status;              // a ReplicaStatus
 
   bool keeps_unshown() const {
     return pool_digest != 0 || !holdings.held.empty() || holdings.era < holdings.breaks;
@@ -280,6 +162,15 @@ struct Room {
   bool was_short = false;     // in the last seconds
 };
 
+// The last report that a node has had from the one to which it reports.
+struct Echo {
+  uint64_t sequence = 0;
+  uint64_t boot = 0;
+  // Its `made_at`, and the time since it came. The clock of its maker has come at least that far.
+  std::optional<Duration> clock;
+  bool lacks_changes = false;  // since one before it was lost
+};
+
 struct NodeReport {
   uint64_t boot = 0;  // random
   uint64_t sequence = 0;
@@ -303,8 +194,12 @@ struct NodeReport {
   std::set<NodeName> unheard;                        // the nodes that it takes to be down
   std::map<std::string, std::string> failing_reads;  // why, for the sources where that has lasted
   bool disk_is_slow = false;
-  Duration made_at{};       // by its node's monotonic clock
-  bool is_partial = false;  // `replicas` lacks some that have not changed (report_parts.h)
+  Duration made_at{};  // by its node's monotonic clock
+  // If not 0, `replicas` has only what has changed since the report with that number, less `gone`
+  // (report_parts.h).
+  uint64_t follows = 0;
+  std::set<std::string> gone;
+  int64_t wall_ns = 0;  // at `made_at`
   FormatLevels formats;
   bool can_stand_in = false;  // for another node: in a quorum, and as a witness
   std::map<NodeName, std::string> other_addresses;  // as Addresses::differing_from
@@ -313,6 +208,8 @@ struct NodeReport {
   std::set<std::string> old_copies;
   std::string zone;         // its `node.zone`
   bool is_retired = false;  // by its own directory
+  // What has come to it from a diode, and no replica has taken. Its disk may have the only copy.
+  std::set<std::string> undelivered;
 };
 
 }  // namespace weir::office

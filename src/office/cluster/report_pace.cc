@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/tagged.h"
-
 namespace weir::office {
 namespace {
 
@@ -18,35 +16,24 @@ uint64_t prompt_ticks(const Directory& directory) {
   return directory.nodes.size() <= kSmallOfficeMax ? 1 : kPartnerTicks;
 }
 
-void note(std::string& gist, const auto&... facts) {
-  (ByteWriter(gist).sized(tagged::encode(facts)), ...);
-}
-
-// What the other nodes should hear of as soon as it changes. Figures that always move are left out,
-// and so are the alarms' texts, which quote them.
 std::string gist_of(const NodeReport& report, const Directory& directory, const Roster& roster) {
   std::string gist;
-  note(gist, report.directory_version, report.access_digest, report.directory_unsaved, report.votes,
-       report.leads, report.has_clients, report.landing, report.unheard, report.failing_reads,
-       report.room, report.disk_is_slow);
-  for (const Alarm& alarm : report.alarms) note(gist, alarm.code);
-  for (const auto& [source, replica] : report.replicas) gist += source + gist_of(replica);
+  note_in(gist, report.directory_version, report.access_digest, report.directory_unsaved,
+          report.votes, report.leads, report.has_clients, report.landing, report.unheard,
+          report.failing_reads, report.room, report.disk_is_slow);
+  for (const Alarm& alarm : report.alarms) note_in(gist, alarm.code);
   // A node that has restarted knows nothing.
   for (const auto& [node, record] : directory.nodes) {
-    if (const NodeReport* theirs = roster.report_of(node)) note(gist, theirs->boot);
+    if (const NodeReport* theirs = roster.report_of(node)) note_in(gist, theirs->boot);
   }
   return gist;
 }
 
-// The ticks between reports to each node that holds one of this node's chains, or is its door.
-std::map<NodeName, uint64_t> partners_of(const NodeReport& report, const Directory& directory,
-                                         const Roster& roster) {
-  std::map<NodeName, uint64_t> partners;
-  const auto add = [&](const NodeName& node, bool at_work) {
-    uint64_t& ticks = partners.try_emplace(node, kPartnerTicks).first->second;
-    if (at_work) ticks = 1;
-  };
-  std::map<std::string_view, bool> at_work;  // by source
+// The nodes that hold a chain of this node's which is at work, or are its door. Such a chain's
+// replicas take part in every tick.
+std::set<NodeName> fellow_workers(const NodeReport& report, const Directory& directory,
+                                  const Roster& roster) {
+  std::set<NodeName> nodes;
   for (const auto& [source, replica] : report.replicas) {
     const auto record = directory.sources.find(source);
     if (record == directory.sources.end()) continue;
@@ -54,17 +41,14 @@ std::map<NodeName, uint64_t> partners_of(const NodeReport& report, const Directo
     const auto works = [&, &source = source](const NodeName& node) {
       return roster.is_up(node) && !is_calm(roster.replica_on(node, source));
     };
-    at_work[source] = !is_calm(&replica) || std::ranges::any_of(holders, works);
-    for (const NodeName& node : holders) add(node, at_work[source]);
-  }
-  for (const auto& [node, record] : directory.nodes) {
-    const NodeReport* theirs = roster.report_of(node);
-    if (theirs == nullptr) continue;
-    for (const std::string& source : theirs->landing) {
-      if (const auto held = at_work.find(source); held != at_work.end()) add(node, held->second);
+    if (is_calm(&replica) && std::ranges::none_of(holders, works)) continue;
+    nodes.insert(holders.begin(), holders.end());
+    for (const auto& [node, facts] : directory.nodes) {
+      const NodeReport* theirs = nodes.contains(node) ? nullptr : roster.report_of(node);
+      if (theirs != nullptr && theirs->landing.contains(source)) nodes.insert(node);
     }
   }
-  return partners;
+  return nodes;
 }
 
 }  // namespace
@@ -75,38 +59,40 @@ bool is_calm(const ReplicaReport* replica) {
          !replica->fork && replica->dissenters.empty();
 }
 
-std::string gist_of(const ReplicaReport& replica) {
-  std::string gist;
-  note(gist, replica.placement_version, replica.retention.setting,
-       replica.retention.proposal.value_or(RetentionRecord{}).setting, replica.retention.floors,
-       replica.retention.has_rows, replica.retention.is_full, replica.holdings.breaks,
-       replica.holdings.damaged, replica.chain.state, replica.chain.lag.has_value(),
-       replica.chain.lag_basis);
-  for (const Alarm& alarm : replica.alarms) note(gist, alarm.code);
-  for (const ChainAlarm& alarm : replica.chain.alarms) note(gist, alarm.alarm.code);
-  return gist;
+bool is_at_ease(const ReplicaReport& replica) {
+  return is_calm(&replica) && !replica.withheld && replica.pool_digest == 0;
 }
 
-// News lasts a few ticks, since a report may be lost, and not every tick has one.
-bool ReportPace::has_news(const NodeReport& report, const Directory& directory,
-                          const Roster& roster) {
-  std::string gist = gist_of(report, directory, roster);
-  const auto is_idle = [](const auto& replica) { return is_calm(&replica.second); };
-  if (gist != gist_ || !std::ranges::all_of(report.replicas, is_idle)) {
-    news_until_ = report.sequence + kPartnerTicks;
+void ReportPace::adopt(const NodeName& self, const Directory& directory) {
+  adopted_ = directory.version;
+  held_.clear();
+  partners_.clear();
+  for (const auto& [source, record] : directory.sources) {
+    const std::vector<NodeName> holders = record.placement.holders();
+    if (std::ranges::count(holders, self) == 0) continue;
+    held_.insert(held_.end(), source);
+    partners_.insert(holders.begin(), holders.end());
   }
-  gist_ = std::move(gist);
-  return report.sequence <= news_until_;
 }
 
-std::vector<NodeName> ReportPace::due_for(const NodeReport& report, const NodeName& self,
-                                          const Directory& directory, const Roster& roster) {
+bool ReportPace::shares_a_chain(const NodeName& node, const NodeReport* its) const {
+  const auto is_held = [this](const std::string& source) { return held_.contains(source); };
+  return partners_.contains(node) || (its != nullptr && std::ranges::any_of(its->landing, is_held));
+}
+
+std::vector<NodeName> ReportPace::due_for(const NodeReport& report, bool replicas_have_news,
+                                          const NodeName& self, const Directory& directory,
+                                          const Roster& roster) {
+  if (adopted_ != directory.version) adopt(self, directory);
   serving_ticks_ = report.has_clients ? serving_ticks_ + 1 : 0;
-  const std::map<NodeName, uint64_t> partners = partners_of(report, directory, roster);
+  const std::set<NodeName> workers = fellow_workers(report, directory, roster);
+  const auto is_idle = [](const auto& replica) { return is_calm(&replica.second); };
+  const std::string before = std::exchange(gist_, gist_of(report, directory, roster));
+  // News lasts a few ticks, since a report may be lost, and not every tick has one.
+  if (replicas_have_news || gist_ != before || !std::ranges::all_of(report.replicas, is_idle))
+    news_until_ = report.sequence + kPartnerTicks;
   // Beside a replica that is behind, a chain's status goes by the other two's last read.
-  const auto is_at_work = [](const auto& partner) { return partner.second == 1; };
-  const bool news =
-      has_news(report, directory, roster) || std::ranges::any_of(partners, is_at_work);
+  const bool news = report.sequence <= news_until_ || !workers.empty();
   const auto ticks_for = [&](const NodeName& node) {
     const NodeReport* theirs = roster.report_of(node);
     const bool serves = theirs != nullptr && theirs->has_clients;
@@ -114,8 +100,8 @@ std::vector<NodeName> ReportPace::due_for(const NodeReport& report, const NodeNa
     if (roster.silent_for(node) >= Roster::kDownAfter) return kPartnerTicks;
     // Commands go only to a leader that has just been heard from.
     if (serves && report.leads) return uint64_t{1};
-    const auto partner = partners.find(node);
-    const uint64_t usual = partner == partners.end() ? kStrangerTicks : partner->second;
+    if (workers.contains(node)) return uint64_t{1};
+    const uint64_t usual = shares_a_chain(node, theirs) ? kPartnerTicks : kStrangerTicks;
     return news || serves ? std::min(usual, prompt_ticks(directory)) : usual;
   };
   std::vector<NodeName> due;

@@ -30,7 +30,8 @@ struct PacedNode {
     for (int tick = 0; tick < 8; ++tick) {
       ++report.sequence;
       ++report.replicas.at("s01").position.value;
-      for (const NodeName& node : pace.due_for(report, "o03", directory, roster)) ++sent[node];
+      for (const NodeName& node : pace.due_for(report, false, "o03", directory, roster))
+        ++sent[node];
     }
     return {sent["o00"], sent["o01"], sent["o02"], sent["o04"]};
   }

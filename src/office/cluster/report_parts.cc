@@ -6,17 +6,10 @@
 namespace weir::office {
 namespace {
 
-constexpr uint64_t kSharedTicks = 4;
-constexpr uint64_t kWholeTicks = 24;
-constexpr uint64_t kNewsTicks = 8;  // so that it is in two reports at least
-constexpr Duration kLagWorthTelling = 1s;
+constexpr uint64_t kMovingTicks = 24;
+constexpr uint64_t kSilentTicks = 320;
 
 using Entry = std::pair<std::string, ReplicaReport>;
-
-std::string news_of(const ReplicaReport& replica) {
-  return gist_of(replica) + static_cast<char>(replica.state) + (is_at_ease(replica) ? 'e' : '-') +
-         (replica.chain.lag >= kLagWorthTelling ? 'l' : '-');
-}
 
 bool acts_on(const std::string& source, const SourceRecord& record, const NodeName& node,
              const NodeReport& its) {
@@ -27,19 +20,8 @@ bool acts_on(const std::string& source, const SourceRecord& record, const NodeNa
 
 }  // namespace
 
-bool is_at_ease(const ReplicaReport& replica) {
-  return is_calm(&replica) && !replica.withheld && replica.pool_digest == 0;
-}
-
-bool is_at_ease(const std::string& source, const Placement& placement, const Roster& roster) {
-  return !placement.move && std::ranges::all_of(placement.replicas, [&](const NodeName& node) {
-    const ReplicaReport* replica = roster.replica_on(node, source);
-    return replica != nullptr ? is_at_ease(*replica) : !roster.is_up(node);
-  });
-}
-
 Status ReportPart::add_to(NodeReport& report) const {
-  report.is_partial = is_partial;
+  report.follows = follows;
   for (const SharedBytes& bytes : replicas) {
     WEIR_ASSIGN(Entry entry, tagged::decode<Entry>(*bytes));
     report.replicas.insert(report.replicas.end(), std::move(entry));
@@ -47,41 +29,63 @@ Status ReportPart::add_to(NodeReport& report) const {
   return ok();
 }
 
-void ReportParts::note(const NodeReport& report) {
+bool ReportParts::note(const NodeReport& report) {
+  now_ = report.sequence;
+  bool has_news = false;
   for (const auto& [source, replica] : report.replicas) {
-    OwnReplica& own = replicas_[source];
-    const std::string before = std::exchange(own.gist, news_of(replica));
-    if (own.gist != before) own.news_until = report.sequence + kNewsTicks;
-    own.is_at_work = !is_at_ease(replica);
+    const auto [entry, is_new] = replicas_.try_emplace(source);
+    OwnReplica& own = entry->second;
+    const bool differs = is_new || own.gist != replica.gist;
+    const bool is_news = differs || own.lag_corrections != replica.lag_corrections;
+    own = {.gist = replica.gist,
+           .lag_corrections = replica.lag_corrections,
+           .is_silent = replica.chain.state == ChainState::silent && is_at_ease(replica),
+           .made_at = now_,
+           .news_at = is_news ? now_ : own.news_at};
+    has_news |= differs;
   }
-  const auto has_gone = [&](const auto& own) { return !report.replicas.contains(own.first); };
-  // Only a whole report can say so.
-  if (!report.is_partial && std::erase_if(replicas_, has_gone) > 0) receivers_.clear();
+  for (const std::string& source : report.gone) {
+    replicas_.erase(source);
+    for (auto& [node, receiver] : receivers_) receiver.lacks_some = true;
+  }
+  return has_news || !report.gone.empty();
 }
 
-ReportPart ReportParts::part_for(const NodeName& node, const NodeName& self, const NodeReport& own,
+// An echo from before the last whole report says nothing of what the node has now.
+void ReportParts::hear(const NodeName& node, uint64_t its_boot, const Echo& echo) {
+  Receiver& receiver = receivers_[node];
+  receiver.lacks_some |= std::exchange(receiver.boot, its_boot) != its_boot || echo.sequence == 0 ||
+                         (echo.lacks_changes && echo.sequence >= receiver.whole_at);
+}
+
+ReportPart ReportParts::part_for(const NodeName& node, const NodeName& self,
                                  const Directory& directory, const Roster& roster) {
-  const uint64_t now = own.sequence;
   const NodeReport* theirs = roster.report_of(node);
   Receiver& receiver = receivers_[node];
-  const bool has_the_rest = theirs != nullptr && !theirs->unheard.contains(self) &&
-                            std::exchange(receiver.boot, theirs->boot) == theirs->boot;
-  ReportPart part{.is_partial = has_the_rest && own.replicas.size() > kFewReplicas &&
-                                now < receiver.whole_at + kWholeTicks};
-  const bool with_shared = !part.is_partial || now >= receiver.shared_at + kSharedTicks;
-  if (!part.is_partial) receiver.whole_at = now;
-  if (with_shared) receiver.shared_at = now;
+  const Receiver before = receiver;
+  // A node that is not heard cannot say what it lacks, and may well hear this one.
+  const bool is_whole = before.lacks_some || replicas_.size() <= kFewReplicas ||
+                        (theirs == nullptr && now_ >= before.whole_at + kMovingTicks);
+  receiver.lacks_some = false;
+  receiver.sent_at = now_;
+  if (is_whole) receiver.whole_at = now_;
+  if (is_whole || now_ >= before.moving_at + kMovingTicks) receiver.moving_at = now_;
+  if (is_whole || now_ >= before.silent_at + kSilentTicks) receiver.silent_at = now_;
   const auto is_due = [&](const std::string& source, const OwnReplica& replica) {
-    const bool is_news = now <= replica.news_until;
-    if (with_shared && is_news) return true;
-    if (!with_shared && !is_news && !replica.is_at_work) return false;
+    if (replica.news_at > before.sent_at) return true;
+    const auto turn = replica.is_silent ? &Receiver::silent_at : &Receiver::moving_at;
+    if (receiver.*turn == now_ && replica.made_at > before.*turn) return true;
+    if (replica.made_at <= before.sent_at || theirs == nullptr) return false;
     const auto record = directory.sources.find(source);
     return record == directory.sources.end() || acts_on(source, record->second, node, *theirs);
   };
+  ReportPart part{.follows = is_whole ? 0 : before.sent_at};
   for (auto& [source, replica] : replicas_) {
-    if (part.is_partial && !is_due(source, replica)) continue;
-    if (std::exchange(replica.encoded_at, now) != now) {
-      replica.encoded = share(tagged::encode(*own.replicas.find(source)));
+    if (!is_whole && !is_due(source, replica)) continue;
+    if (!replica.encoded) {
+      const ReplicaReport* report = roster.last_replica_on(self, source);
+      WEIR_CHECK(report != nullptr);
+      replica.encoded = share(tagged::encode(Entry(source, *report)));
     }
     part.replicas.push_back(replica.encoded);
   }

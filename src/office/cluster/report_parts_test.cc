@@ -17,60 +17,82 @@ struct ReportPartsTest : testing::Test {
   ReportPartsTest() {
     for (const std::string& source : many_sources()) {
       directory.sources[source].placement.replicas = {"a"};
-      own.replicas[source] = {.state = ReplicaState::open, .chain = {ChainState::live, 50ms}};
+      awake[source] = {.state = ReplicaState::open, .chain = {ChainState::live, 50ms}};
+      awake[source].status = share("");
     }
     at_a.record("b", {.boot = 1, .sequence = 1, .landing = {"s01"}});
     times_told(48);
   }
 
   // Of s01 and s02.
-  std::pair<size_t, size_t> times_told(int ticks) {
+  std::pair<size_t, size_t> times_told(int ticks, bool is_lost = false) {
     std::pair<size_t, size_t> times;
     for (int tick = 0; tick < ticks; ++tick) {
-      NodeReport sent{.sequence = ++own.sequence, .made_at = own.made_at += 100ms};
-      for (auto& [source, replica] : own.replicas) replica.wall_ns = own.made_at.count();
+      NodeReport own{.sequence = sequence + 1,
+                     .replicas = awake,
+                     .follows = sequence,
+                     .gone = std::exchange(gone, {})};
       parts.note(own);
-      EXPECT_EQ(parts.part_for("b", "a", own, directory, at_a).add_to(sent), ok());
+      at_a.record("a", std::move(own));
+      NodeReport sent{.sequence = ++sequence};
+      EXPECT_EQ(parts.part_for("b", "a", directory, at_a).add_to(sent), ok());
       times.first += sent.replicas.count("s01");
       times.second += sent.replicas.count("s02");
-      at_b.record("a", std::move(sent));
+      if (!is_lost) at_b.record("a", std::move(sent));
+      parts.hear("b", boot_of_b, at_b.echo_for("a"));
     }
     return times;
   }
 
   Directory directory;
-  NodeReport own;
+  std::map<std::string, ReplicaReport> awake;
+  std::set<std::string> gone;
+  uint64_t sequence = 0;
+  uint64_t boot_of_b = 1;
   ReportParts parts;
   Roster at_a{0s};
   Roster at_b{0s};
 };
 
-TEST_F(ReportPartsTest, AReplicaAtEaseIsToldSeldomAndItsTroubleAtOnce) {
-  EXPECT_THAT(times_told(24), testing::Pair(6, 1));
-  EXPECT_EQ(at_b.replica_on("a", "s02")->wall_ns, own.made_at.count());
+TEST_F(ReportPartsTest, AReplicaIsToldOftenOnlyToThoseThatActOnItAndItsNewsToAll) {
+  EXPECT_THAT(times_told(24), testing::Pair(24, 1));
+  at_b.take_news();
+  ++awake.at("s02").gist;
+  ++awake.at("s03").lag_corrections;
   times_told(1);
-  own.replicas.at("s02").chain.lag = 2s;
-  times_told(4);
-  EXPECT_EQ(at_b.replica_on("a", "s02")->chain.lag, 2s);
-  own.replicas.erase("s02");
+  EXPECT_THAT(at_b.take_news(), testing::ElementsAre("s02", "s03"));
+  awake.erase("s02");
+  gone = {"s02"};
   times_told(1);
   EXPECT_EQ(at_b.replica_on("a", "s02"), nullptr);
+  EXPECT_THAT(at_b.take_news(), testing::ElementsAre("s02"));
 }
 
-TEST_F(ReportPartsTest, AReplicaAtWorkIsToldOftenOnlyToThoseThatActOnIt) {
-  for (auto& [source, replica] : own.replicas) replica.chain.gaps.emplace_back();
-  times_told(4);
-  EXPECT_EQ(at_b.replica_on("a", "s02")->chain.gaps.size(), 1);
-  times_told(8);
-  EXPECT_THAT(times_told(24), testing::Pair(24, 1));
+TEST_F(ReportPartsTest, OneThatRestsIsNotToldAtAllAndASilentOneSeldom) {
+  awake.erase("s01");
+  awake.at("s02").chain.state = ChainState::silent;
+  times_told(24);
+  EXPECT_THAT(times_told(640), testing::Pair(0, 2));
+  EXPECT_TRUE(at_b.is_open("a", "s01"));
+}
+
+TEST_F(ReportPartsTest, NewsInALostReportIsToldAgainAndNothingVouchesForItMeanwhile) {
+  awake.at("s02").gist = 7;
+  times_told(1, true);
+  awake.clear();
+  at_b.tick(400ms);
+  times_told(1);
+  EXPECT_EQ(at_b.age_of("a"), 400ms);
+  EXPECT_THAT(times_told(5), testing::Pair(1, 1));
+  EXPECT_EQ(at_b.replica_on("a", "s02")->gist, 7);
+  EXPECT_EQ(at_b.age_of("a"), 0s);
 }
 
 TEST_F(ReportPartsTest, ANodeThatHasRestartedTakesNoPartForTheWhole) {
-  times_told(1);
   at_b = Roster(0s);
+  ++boot_of_b;
   times_told(1);
   EXPECT_FALSE(at_b.is_up("a"));
-  at_a.record("b", {.boot = 2, .sequence = 1});
   times_told(1);
   EXPECT_TRUE(at_b.is_open("a", "s02"));
 }

@@ -5,17 +5,8 @@
 namespace weir::office {
 namespace {
 
-// Gives `later` the replicas that it lacks. Their clocks have gone on meanwhile.
-void carry_over(NodeReport& earlier, NodeReport& later) {
-  const Duration passed = later.made_at - earlier.made_at;
-  for (auto& [source, replica] : earlier.replicas) {
-    replica.wall_ns = add_saturating(replica.wall_ns, passed.count());
-    if (replica.chain.plant_clock) replica.chain.plant_clock->log_time += passed;
-  }
-  for (auto& [source, replica] : later.replicas) earlier.replicas[source] = std::move(replica);
-  later.replicas = std::move(earlier.replicas);
-  later.is_partial = false;
-}
+// NTP may slew a monotonic clock by one part in this many.
+constexpr int64_t kSlewDivisor = 2000;
 
 }  // namespace
 
@@ -30,34 +21,71 @@ void Roster::tick(Duration now) {
   now_ = now;
   if (clock_ != nullptr) wall_ns_ = clock_->wall_ns();
   if ((has_slept || absent > 0s) && !sent_at_.empty()) woke_before_ = sent_at_.rbegin()->first + 1;
-  if (has_slept) sent_at_.clear();
+  if (has_slept) {
+    slept_before_ = woke_before_;
+    sent_at_.clear();
+    for (auto& [node, entry] : entries_) entry.clock_lead.reset();
+  }
   if (absent <= 0s) return;
   started_ += absent;
   for (auto& [node, entry] : entries_) entry.heard += absent;
 }
 
-void Roster::record(const NodeName& node, NodeReport report, uint64_t echo) {
-  if (report.is_partial && (!is_up(node) || report_of(node)->boot != report.boot)) return;
-  Entry& entry = entries_[node];
-  if (report.boot == entry.report.boot && report.sequence <= entry.report.sequence) return;
-  for (const auto& [source, replica] : report.replicas) {
-    const ReplicaReport* last = replica_on(node, source);
-    const bool is_still =
-        last != nullptr && last->position == replica.position && last->state == replica.state;
-    if (!is_still) entry.replicas[source].moved_at = now_;
+// When the report was made, at the earliest, by this node's clock. An echo is late by one way
+// there and one way back, so the best of the earlier ones counts too. No report is made after it
+// has come, which corrects that for a machine that has slept.
+Duration Roster::made_at_least(Entry& entry, const NodeReport& report, const Echo& echo) const {
+  const Duration now = clock_now();
+  std::optional<Duration>& lead = entry.clock_lead;
+  if (report.boot != entry.report.boot) lead.reset();
+  if (lead) *lead -= (now - entry.came_at) / kSlewDivisor;
+  if (echo.clock && echo.sequence >= slept_before_)
+    lead = std::max(lead, std::optional(*echo.clock - report.made_at));
+  if (!lead) return now;
+  lead = std::min(*lead, now - report.made_at);
+  return report.made_at + *lead;
+}
+
+void Roster::list_replicas(Entry& entry, NodeReport& report) {
+  const bool was_up = entry.report.sequence > 0 && now_ - entry.heard < kDownAfter;
+  const auto has_gone = [&](const auto& listed) {
+    const std::string& source = listed.first;
+    const bool is_gone =
+        report.follows == 0 ? !report.replicas.contains(source) : report.gone.contains(source);
+    if (is_gone) news_.insert(source);
+    return is_gone;
+  };
+  if (report.follows == 0 || !report.gone.empty()) absl::erase_if(entry.replicas, has_gone);
+  if (!was_up) {
+    for (auto& [source, listed] : entry.replicas) listed.moved_at = now_;
   }
-  const size_t count_before = entry.report.replicas.size();
-  const bool is_partial = report.is_partial;
-  if (is_partial) carry_over(entry.report, report);
+  for (auto& [source, replica] : std::exchange(report.replicas, {})) {
+    Listed& listed = entry.replicas[source];
+    const ReplicaReport* last = listed.replica.get();
+    if (last == nullptr || last->position != replica.position || last->state != replica.state)
+      listed.moved_at = now_;
+    if (last == nullptr || last->gist != replica.gist ||
+        last->lag_corrections != replica.lag_corrections)
+      news_.insert(source);
+    listed.replica = std::make_shared<const ReplicaReport>(std::move(replica));
+  }
+}
+
+void Roster::record(const NodeName& node, NodeReport report, const Echo& echo) {
+  const NodeReport* last = last_report_of(node);
+  const bool is_same_process = last != nullptr && last->boot == report.boot;
+  if (is_same_process ? report.sequence <= last->sequence : report.follows != 0) return;
+  Entry& entry = entries_[node];
+  const Duration made_at = made_at_least(entry, report, echo);
+  entry.lacks_changes =
+      report.follows != 0 && (entry.lacks_changes || report.follows != entry.report.sequence);
+  if (!entry.lacks_changes) entry.whole_as_of = made_at;
+  list_replicas(entry, report);
   entry.report = std::move(report);
   entry.heard = now_;
-  entry.echo = echo;
+  entry.came_at = clock_now();
+  entry.echo = echo.sequence;
   by_name_[node] = &entry;
-  // `carry_over` leaves each replica where it was.
-  if (is_partial && entry.report.replicas.size() == count_before) return;
-  for (auto& [source, listed] : entry.replicas) listed.replica = nullptr;
-  for (const auto& [source, replica] : entry.report.replicas)
-    entry.replicas[source].replica = &replica;
 }
 
 auto Roster::find(const NodeName& node) const -> const Entry* {
@@ -70,16 +98,28 @@ auto Roster::find_up(const NodeName& node) const -> const Entry* {
   return entry != nullptr && now_ - entry->heard < kDownAfter ? entry : nullptr;
 }
 
-auto Roster::listed_in(const Entry* entry, const std::string& source) -> Listed {
-  if (entry == nullptr) return {};
+auto Roster::listed_in(const Entry* entry, const std::string& source) -> const Listed* {
+  if (entry == nullptr) return nullptr;
   const auto listed = entry->replicas.find(source);
-  return listed == entry->replicas.end() ? Listed() : listed->second;
+  return listed == entry->replicas.end() ? nullptr : &listed->second;
 }
 
-std::map<NodeName, uint64_t> Roster::echoes() const {
-  std::map<NodeName, uint64_t> echoes;
-  for (const auto& [node, entry] : entries_) echoes[node] = entry.report.sequence;
-  return echoes;
+Echo Roster::echo_for(const NodeName& node) const {
+  const Entry* entry = find(node);
+  if (entry == nullptr) return {};
+  const Duration held = clock_now() - entry->came_at;
+  return {entry->report.sequence, entry->report.boot,
+          entry->report.made_at + held - held / kSlewDivisor, entry->lacks_changes};
+}
+
+Duration Roster::age_of(const NodeName& node) const {
+  const Entry* entry = find(node);
+  return clock_now() - (entry == nullptr ? started_ : entry->whole_as_of);
+}
+
+bool Roster::is_age_known(const NodeName& node) const {
+  const Entry* entry = find(node);
+  return entry != nullptr && entry->echo >= slept_before_ && !may_have_slept();
 }
 
 void Roster::note_own_report(uint64_t sequence) {
@@ -91,7 +131,7 @@ bool Roster::is_heard_since_waking(const NodeName& node) const {
   const auto entry = entries_.find(node);
   if (entry == entries_.end() || may_have_slept()) return false;
   const uint64_t echo = entry->second.echo;
-  const Duration now = clock_ == nullptr ? now_ : clock_->now();
+  const Duration now = clock_now();
   if (now - now_ <= kAbsentAfter && echo >= woke_before_) return true;
   // After a short pause, an answer to an earlier report is still young enough.
   const auto sent = sent_at_.find(echo);
@@ -118,11 +158,27 @@ const NodeReport* Roster::last_report_of(const NodeName& node) const {
 
 const ReplicaReport* Roster::last_replica_on(const NodeName& node,
                                              const std::string& source) const {
-  return listed_in(find(node), source).replica;
+  const Listed* listed = listed_in(find(node), source);
+  return listed == nullptr ? nullptr : listed->replica.get();
+}
+
+std::shared_ptr<const ReplicaReport> Roster::share_last_replica_on(
+    const NodeName& node, const std::string& source) const {
+  const Listed* listed = listed_in(find(node), source);
+  return listed == nullptr ? nullptr : listed->replica;
+}
+
+void Roster::for_each_replica_on(
+    const NodeName& node,
+    absl::FunctionRef<void(const std::string&, const ReplicaReport&)> visit) const {
+  if (const Entry* entry = find_up(node)) {
+    for (const auto& [source, listed] : entry->replicas) visit(source, *listed.replica);
+  }
 }
 
 const ReplicaReport* Roster::replica_on(const NodeName& node, const std::string& source) const {
-  return listed_in(find_up(node), source).replica;
+  const Listed* listed = listed_in(find_up(node), source);
+  return listed == nullptr ? nullptr : listed->replica.get();
 }
 
 bool Roster::is_open(const NodeName& node, const std::string& source) const {
@@ -162,8 +218,8 @@ bool Roster::is_stuck_in_fork(const NodeName& node, const std::string& source,
 }
 
 Duration Roster::still_for(const NodeName& node, const std::string& source) const {
-  const Listed listed = listed_in(find_up(node), source);
-  return listed.replica != nullptr ? now_ - listed.moved_at : 0s;
+  const Listed* listed = listed_in(find_up(node), source);
+  return listed != nullptr ? now_ - listed->moved_at : 0s;
 }
 
 Duration Roster::silent_for(const NodeName& node) const {

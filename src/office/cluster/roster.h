@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <map>
 
@@ -24,23 +25,36 @@ class Roster {
   void tick(Duration now);
   // Notes that a report of this node's with that number is about to go out.
   void note_own_report(uint64_t sequence);
-  // Ignores a report that was overtaken. `echo` is the number of this node's last report that the
-  // other had. A partial report adds to the last one, and is ignored while the node is down.
-  void record(const NodeName& node, NodeReport report, uint64_t echo = 0);
-  // By node, the number of its last report.
-  std::map<NodeName, uint64_t> echoes() const;
+  // Ignores a report that was overtaken, and one of changes that follows none of that process.
+  // `echo` is what came with it.
+  void record(const NodeName& node, NodeReport report, const Echo& echo = {});
+  Echo echo_for(const NodeName& node) const;
+  // The chains of which a report has had news since the last call: another gist, or a replica that
+  // has come or gone.
+  std::set<std::string> take_news() { return std::exchange(news_, {}); }
   // False if this node has stood still, and that node's last report may therefore be much older
   // than it seems.
   bool is_heard_since_waking(const NodeName& node) const;
   // Among the nodes that are up.
   uint64_t latest_directory_version() const;
 
-  // The last report, unless the node is down.
+  // The most time that can have passed since the node made the last report after which this one had
+  // all its changes. That includes its way here, and any time in which this node did not run.
+  Duration age_of(const NodeName& node) const;
+  // False if this machine may have been suspended since, for a time that its clock omits.
+  bool is_age_known(const NodeName& node) const;
+
+  // The last report, unless the node is down. Its `replicas` are empty.
   const NodeReport* report_of(const NodeName& node) const;
   const ReplicaReport* replica_on(const NodeName& node, const std::string& source) const;
   // The same, however long ago that report came.
   const NodeReport* last_report_of(const NodeName& node) const;
   const ReplicaReport* last_replica_on(const NodeName& node, const std::string& source) const;
+  std::shared_ptr<const ReplicaReport> share_last_replica_on(const NodeName& node,
+                                                             const std::string& source) const;
+  void for_each_replica_on(
+      const NodeName& node,
+      absl::FunctionRef<void(const std::string& source, const ReplicaReport&)> visit) const;
   bool is_up(const NodeName& node) const { return report_of(node) != nullptr; }
   // Whether the node is up, and has on its disk the directory that it reports.
   bool keeps_directory(const NodeName& node) const {
@@ -65,7 +79,7 @@ class Roster {
 
  private:
   struct Listed {
-    const ReplicaReport* replica = nullptr;
+    std::shared_ptr<const ReplicaReport> replica;
     Duration moved_at{};
   };
   struct Entry {
@@ -74,8 +88,12 @@ class Roster {
 
     NodeReport report;
     Duration heard{};
+    Duration came_at{};  // by the clock, which `heard` is not
     uint64_t echo = 0;
-    // Those of `report`. Each replica looks its peers up dozens of times in a tick.
+    // The least that this node's monotonic clock is ahead of that one's, if an echo has shown it.
+    std::optional<Duration> clock_lead;
+    bool lacks_changes = false;
+    Duration whole_as_of{};  // by this node's clock
     absl::flat_hash_map<std::string, Listed> replicas;
   };
 
@@ -83,7 +101,10 @@ class Roster {
 
   const Entry* find(const NodeName& node) const;
   const Entry* find_up(const NodeName& node) const;
-  static Listed listed_in(const Entry* entry, const std::string& source);
+  static const Listed* listed_in(const Entry* entry, const std::string& source);
+  Duration clock_now() const { return clock_ == nullptr ? now_ : clock_->now(); }
+  Duration made_at_least(Entry& entry, const NodeReport& report, const Echo& echo) const;
+  void list_replicas(Entry& entry, NodeReport& report);
   // The monotonic clock stands still in a suspended machine, but the wall clock mostly goes on.
   bool may_have_slept() const;
 
@@ -92,7 +113,9 @@ class Roster {
   Duration started_;
   Duration now_;
   std::map<uint64_t, Duration> sent_at_;  // this node's last reports, by number
-  uint64_t woke_before_ = 0;  // the number of this node's first report since it stood still
+  uint64_t woke_before_ = 0;   // the number of this node's first report since it stood still
+  uint64_t slept_before_ = 0;  // the same, since its clock may have
+  std::set<std::string> news_;
   std::map<NodeName, Entry> entries_;
   absl::flat_hash_map<NodeName, const Entry*> by_name_;  // the same
   std::map<NodeName, Duration> lagging_since_;

@@ -23,7 +23,9 @@ bool is_spread(World& world, const Zones& zones = kRacks) {
 // Any node, any two, and then each zone.
 std::vector<bool> survived(World& world) {
   std::vector<bool> answers;
-  for (const PossibleLoss& loss : world.any().losses()) answers.push_back(loss.harm.empty());
+  for (const PossibleLoss& loss : world.any().losses()) {
+    if (!loss.is_of_a_disk) answers.push_back(loss.harm.empty());
+  }
   return answers;
 }
 

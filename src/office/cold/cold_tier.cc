@@ -70,8 +70,10 @@ void ColdTier::tick(const ReplicaSet& replicas, const std::map<NodeName, NodeRec
   tick_at_ = runtime_.now() + kTickEvery;
   const NodeReport* own = roster_.report_of(self_);
   if (own == nullptr) return;
-  has_cold_files_ =
-      std::ranges::any_of(own->replicas, [](const auto& one) { return one.second.cold_bytes > 0; });
+  has_cold_files_ = false;
+  roster_.for_each_replica_on(self_, [this](const std::string&, const ReplicaReport& replica) {
+    has_cold_files_ |= replica.cold_bytes > 0;
+  });
   identity_.observe(nodes);
   if (own->leads && (store_ || !directory_.cold.name.empty())) {
     if (const std::optional<OfficeCommand> command = identity_.next_command()) run_(*command);

@@ -30,13 +30,8 @@ bool is_still_finding_a_step(const std::vector<const ReplicaReport*>& open) {
   const auto sees_it = [](const ReplicaReport* one) {
     return one->withheld && one->withheld->now_ns < one->withheld->through_ns;
   };
-  const auto has_alarm = [](const ReplicaReport* one) {
-    return std::ranges::any_of(one->chain.alarms, [](const ChainAlarm& raised) {
-      return raised.alarm.code == "time_withheld";
-    });
-  };
   return std::ranges::any_of(open, went_back) && !std::ranges::all_of(open, sees_it) &&
-         std::ranges::none_of(open, has_alarm);
+         std::ranges::none_of(open, &ReplicaReport::has_long_withheld);
 }
 
 }  // namespace

@@ -293,8 +293,7 @@ class PlacementPlanner {
     // Nor may the old replica stand still while its successor has no room for what it holds.
     const bool is_held_up =
         joining != nullptr && !joining->copied_from.contains(move.leaving) &&
-        std::ranges::count(joining->alarms, "copies_missing", &Alarm::code) > 0 &&
-        can_hand_over(move.leaving, name, roster_) &&
+        joining->cannot_copy && can_hand_over(move.leaving, name, roster_) &&
         roster_.replica_on(move.leaving, name)->state == ReplicaState::leaving &&
         roster_.still_for(move.leaving, name) >= Roster::kDownAfter;
     if (move.stopped &&
@@ -371,7 +370,7 @@ class PlacementPlanner {
   bool is_catching_up(const std::string& name, const SourceRecord& source) const {
     return std::ranges::any_of(source.placement.replicas, [&](const NodeName& node) {
       if (!roster_.is_open(node, name)) return false;
-      const ChainReport& chain = roster_.replica_on(node, name)->chain;
+      const ChainProgress& chain = roster_.replica_on(node, name)->chain;
       return chain.state == ChainState::repairing && chain.catch_up &&
              chain.catch_up->missing >= kCatchUpMin;
     });

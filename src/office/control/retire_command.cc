@@ -9,10 +9,9 @@ Result<std::string> retire_source(const std::string& name, const std::string& re
   std::optional<int64_t> through_ns;
   bool has_left_out = false;
   for (const ReplicaReport* witness : witnesses) {
-    const ChainReport& chain = witness->chain;
+    const ChainProgress& chain = witness->chain;
     if (chain.state == ChainState::forked) return refused("{} is forked: rule on that first", name);
-    const auto is_silence = [](const ChainAlarm& raised) { return raised.alarm.code == "silent"; };
-    if (std::ranges::none_of(chain.alarms, is_silence)) {
+    if (!witness->hears_nothing) {
       return refused("{} may still be sending. Stop its plant, and wait for the alarm silent",
                      name);
     }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "office/cluster/directory.h"
+#include "office/cluster/report.h"
 #include "office/control/commands.h"
 
 namespace weir::office {

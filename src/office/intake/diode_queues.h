@@ -13,6 +13,7 @@
 #include <deque>
 #include <map>
 
+#include "link/format/manifest.h"
 #include "office/cluster/report.h"
 
 namespace weir::office {

@@ -17,7 +17,7 @@ bool DiodeTurns::lands_elsewhere(const std::string& source, const Directory& dir
   // Each of two diodes has an alarm of its own.
   const auto hears_twins = [&](const NodeName& node) {
     const ReplicaReport* replica = roster_.replica_on(node, source);
-    return replica != nullptr && !replica->chain.diodes.empty();
+    return replica != nullptr && replica->chain.has_two_diodes;
   };
   return std::ranges::none_of(record->second.placement.replicas, hears_twins) &&
          std::ranges::any_of(directory.nodes, [&](const auto& node) {

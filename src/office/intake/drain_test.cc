@@ -57,6 +57,48 @@ TEST_F(DrainingALandingNode, NorIfItRestartsOnASlowDisk) {
   EXPECT_FALSE(is_drained);
 }
 
+class Unlistable : public ListingWatch {
+ public:
+  Unlistable(FileSystem& disk, std::string end) : ListingWatch(disk, ""), end_(std::move(end)) {}
+  Result<std::vector<std::string>> list(const std::string& folder) override {
+    return folder.ends_with(end_) ? unavailable("input/output error") : ListingWatch::list(folder);
+  }
+
+ private:
+  std::string end_;
+};
+
+TEST_F(DrainingALandingNode, NorIfItCannotListAFolderOfItsCache) {
+  blind_for(2 * kWithoutATail.outage);
+  ASSERT_TRUE(world_.reaches(ChainState::halted));
+  world_.any().run({"drain-node", {{"node", "o4"}}}, [](const auto&) {});
+  ASSERT_FALSE(world_.scheduler.run_until([&] { return shows_drained(); }, 8s));
+  world_.link().loss = 1;
+  for (const char* end : {"/cache", "/proofs", "/spans"}) {
+    world_.kill("o4");
+    Unlistable disk(world_.machine("o4").disk, end);
+    world_.disks["o4"] = &disk;
+    world_.start("o4");
+    EXPECT_FALSE(world_.scheduler.run_until([&] { return shows_drained(); }, 8s)) << end;
+    world_.kill("o4");
+    world_.disks.clear();
+    world_.start("o4");
+  }
+}
+
+TEST_F(DrainingALandingNode, TheStatusSaysWhileItsDiskMustNotBeReplaced) {
+  const auto harm = [&] { return world_.office("o1").losses().back().harm; };
+  world_.run_for(15s);  // in which the chain moves to its landing node
+  EXPECT_FALSE(world_.eventually([&] { return !harm().empty(); }, 15s));
+  blind_for(2 * kWithoutATail.outage);
+  ASSERT_TRUE(world_.reaches(ChainState::halted));
+  world_.run_for(4s);
+  EXPECT_EQ(harm(), "o4 alone has data of s01");
+  world_.resend_what_alarms_ask_for();
+  EXPECT_TRUE(world_.catches_up());
+  EXPECT_TRUE(world_.eventually([&] { return harm().empty(); }));
+}
+
 TEST_F(DrainingALandingNode, FilesThatOnlyPassThroughDoNotHoldItUp) {
   ASSERT_EQ(world_.run("drain-node", {{"node", "o4"}}).status(), ok());
   ASSERT_TRUE(world_.eventually([&] { return shows_drained(); }));

@@ -15,25 +15,26 @@ constexpr Duration kDiodeWaitMax = 3s;
 
 Intake::Intake(Environment environment, const OfficeOptions& options, const Roster& roster,
                gateway::Door& door, Exports::AskReplica ask_replica)
-    : environment_(environment),
+    : listings_(environment.fs, options.data_folder),
+      environment_{environment.runtime, listings_, environment.transport},
       roster_(roster),
       door_(door),
-      reception_(environment,
+      reception_(environment_,
                  {"office", options.data_folder, options.landing, options.chain.spool_bytes_max,
                   options.too_new_bytes_max},
                  std::bind_front(&Intake::route, this),
                  std::bind_front(&gateway::Engine::note_damaged, &engine_)),
-      engine_(environment,
+      engine_(environment_,
               {.folder = options.data_folder + "/cache",
                .spool_bytes_max = options.chain.spool_bytes_max,
                .solver_threads = options.solver_threads},
               {{"own", door, gateway::Checked::by_this_process}}),
-      door_server_(environment, options.data_folder + "/incoming",
+      door_server_(environment_, options.data_folder + "/incoming",
                    {door, std::bind_front(&Intake::keys_for_gateways, this),
                     [this] { return ended_keys(*directory_); }}),
-      hand_over_(environment, roster, engine_, std::bind_front(&Intake::take, this)),
-      exports_(environment.runtime, roster, engine_, std::move(ask_replica)),
-      old_queues_(environment, options.data_folder, engine_) {}
+      hand_over_(environment_, roster, engine_, std::bind_front(&Intake::take, this)),
+      exports_(environment_.runtime, roster, engine_, std::move(ask_replica)),
+      old_queues_(environment_, options.data_folder, engine_) {}
 
 void Intake::adopt(const Directory& directory) {
   directory_ = &directory;
@@ -158,14 +159,11 @@ std::vector<Alarm> Intake::alarms() const {
   return alarms;
 }
 
-std::optional<Alarm> Intake::drain_alarm() const {
-  const NodeName& self = environment_.transport.self();
-  if (directory_ == nullptr || !directory_->is_retired(self)) return std::nullopt;
-  if (!engine_.has_listed_its_folder()) {
-    return Alarm{std::string(kDrainWaits), fmt::format("{} has yet to list its cache", self),
-                 "Keep this node running, and do not erase it. If this lasts, check its disk."};
-  }
+std::set<std::string> Intake::undelivered() const {
   std::set<std::string> waiting;
+  if (!engine_.has_listed_its_folder()) waiting.insert("a cache that it has yet to list");
+  if (const std::optional<std::string> folder = listings_.unlisted_folder())
+    waiting.insert(fmt::format("the unreadable folder {}", *folder));
   for (const auto& [source, chain] : engine_.chains()) {
     if (chain.keeps_undelivered_rows()) waiting.insert(source);
   }
@@ -173,12 +171,20 @@ std::optional<Alarm> Intake::drain_alarm() const {
     if (uploads.files().bytes() > 0) waiting.insert(source);
   }
   if (reception_.too_new_bytes() > 0) waiting.insert("a newer release");
+  return waiting;
+}
+
+std::optional<Alarm> Intake::drain_alarm() const {
+  const NodeName& self = environment_.transport.self();
+  if (directory_ == nullptr || !directory_->is_retired(self)) return std::nullopt;
+  const std::set<std::string> waiting = undelivered();
   if (waiting.empty()) return std::nullopt;
   return Alarm{std::string(kDrainWaits),
                fmt::format("{} has data of {} that no replica has taken yet", self,
                            fmt::join(waiting, ", ")),
                "Keep this node running, and do not erase it. See the other alarms for why the data "
-               "waits: fill the chain's gap, raise office.held_max, or upgrade this node."};
+               "waits: fill the chain's gap, raise office.held_max, or upgrade this node. For an "
+               "unreadable folder, mend that and restart."};
 }
 
 void Intake::report(Metrics& metrics) const {

@@ -10,6 +10,7 @@
 #include "office/intake/diode_turns.h"
 #include "office/intake/exports.h"
 #include "office/intake/hand_over.h"
+#include "office/intake/listing_watch.h"
 
 namespace weir::office {
 
@@ -36,6 +37,8 @@ class Intake {
   const gateway::Engine& engine() const { return engine_; }
   std::set<std::string> solved_sources() const { return hand_over_.claimed_sources(); }
   Room room() const { return diodes_.room(); }
+  // The sources of which it has data that no replica has taken, and whatever else it may have.
+  std::set<std::string> undelivered() const;
   std::vector<Alarm> alarms() const;
   void report(Metrics& metrics) const;
 
@@ -48,7 +51,8 @@ class Intake {
   Result<const Keyring*> keys_for_gateways() const;
   void route(const gateway::UploadPtr& upload);
 
-  Environment environment_;
+  ListingWatch listings_;
+  Environment environment_;  // whose disk is that
   const Roster& roster_;
   gateway::Door& door_;
   const Directory* directory_ = nullptr;

@@ -1,6 +1,4 @@
 // While the office's clocks are right, no fast clock at a plant makes `complete_through` too late.
-#include <gtest/gtest-spi.h>
-
 #include "office/cluster/state_file.h"
 #include "office/test_world.h"
 
@@ -172,10 +170,8 @@ TEST_F(FastPlant, NorDoesOneWhileThatQueueDrainsInSpurts) {
   expect_just_before(drain_in_spurts_after_rebooting({"o1"}));
 }
 
-TEST_F(FastPlant, KnownBugAllThreeDoIfItDrainsInSpurts) {
-  const int64_t sent_ns = drain_in_spurts_after_rebooting({"o1", "o2", "o3"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(world.read().value().status.shown_through_ns(), sent_ns),
-                          "sent_ns");
+TEST_F(FastPlant, NorDoAllThreeWhileItDrainsInSpurts) {
+  expect_just_before(drain_in_spurts_after_rebooting({"o1", "o2", "o3"}));
 }
 
 TEST_F(FastPlant, ItsTimeGoesOnIfItComesBackFromABlackoutWithAnotherClock) {

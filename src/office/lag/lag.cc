@@ -79,7 +79,8 @@ void LagEstimator::begin_session(uint64_t id, Instant sent, Instant arrived) {
               .first_log_time = sent.monotonic,
               .least_difference = difference,
               .steady_difference = difference,
-              .steady_since = arrived.monotonic};
+              .steady_since = arrived.monotonic,
+              .even_since = arrived.monotonic};
   window_ = {arrived.monotonic, difference, difference};
 }
 
@@ -137,7 +138,9 @@ auto LagEstimator::vouched_baseline(Instant sent, Instant arrived, Duration pick
   // Files that seem late may be late. Files that seem early, or hours late from the very first at
   // a steady rate, show a wrong clock.
   const bool clock_is_wrong = expected < above_least || (!offset_ && expected > kSteadyDelayMax);
-  const bool steady = steady_for >= kSteadyFor && above_least <= kTolerance + pick_up;
+  // Against what it has measured before, it takes more to blame a clock.
+  const Duration held_for = anchor_ ? arrived.monotonic - session_.even_since : steady_for;
+  const bool steady = held_for >= kSteadyFor && above_least <= kTolerance + pick_up;
   return clock_is_wrong && steady ? std::optional(least) : std::nullopt;
 }
 
@@ -216,8 +219,12 @@ void LagEstimator::heard(uint64_t session, Instant sent, Instant arrived, Durati
     session_.steady_since = arrived.monotonic;
   }
   session_.least_difference = std::min(session_.least_difference, difference);
+  // A queue that drains in spurts comes back to its least delay, but does not stay there.
+  const bool is_even = difference - session_.least_difference <= kTolerance + pick_up;
+  session_.even_since =
+      std::max(is_even ? session_.even_since : arrived.monotonic, session_.steady_since);
   const bool settled = arrived.monotonic - session_.steady_since >= kPacedFor;
-  session_.paced |= settled && difference - session_.least_difference <= kTolerance + pick_up;
+  session_.paced |= settled && is_even;
 
   std::optional<Baseline>& baseline = session_.baseline;
   const std::optional<Baseline>& peers = session_.peers;
@@ -287,7 +294,7 @@ Duration LagEstimator::borrowed_delay() const {
   // These two need no clock of the plant's, but count its pauses too. Peers end theirs by telling
   // of a new baseline. The saved one has to end by itself.
   if (peers_difference_) most = std::max(most, difference - *peers_difference_);
-  if (!anchor_ || last_arrived_.monotonic - session_.steady_since >= kSteadyFor) return most;
+  if (!anchor_ || last_arrived_.monotonic - session_.even_since >= kSteadyFor) return most;
   const Duration since = wall_difference(last_arrived_.wall_ns, anchor_->arrived.wall_ns);
   return std::max(most, anchor_->delay + since - (last_sent_.monotonic - anchor_->sent.monotonic));
 }

@@ -137,7 +137,8 @@ class LagEstimator {
     Duration least_difference{};
     Duration steady_difference{};  // the least, when it last fell by much
     Duration steady_since{};
-    bool paced = false;                // the least delay has come again, a while later
+    Duration even_since{};  // from then on, each file has come with about the least delay
+    bool paced = false;     // the least delay has come again, a while later
     std::optional<Baseline> baseline;  // once vouched for
     std::optional<Baseline> peers;     // the least of theirs
     std::optional<Leap> leap;

@@ -2,7 +2,7 @@
 // (docs/internals/office.md).
 #pragma once
 
-#include "office/cluster/report.h"
+#include "office/cluster/history_facts.h"
 #include "office/lineage/heads.h"
 #include "store/office_store.h"
 

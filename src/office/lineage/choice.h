@@ -1,7 +1,7 @@
 // What a ruling on a fork would record, going by one replica's heads and spans.
 #pragma once
 
-#include "office/cluster/report.h"
+#include "office/cluster/history_facts.h"
 #include "office/lineage/heads.h"
 #include "store/office_store.h"
 

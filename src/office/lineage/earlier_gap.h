@@ -2,6 +2,7 @@
 // there, however current the newest era is. So it decides the chain's state.
 #pragma once
 
+#include "office/cluster/chain_report.h"
 #include "office/cluster/directory.h"
 #include "store/office_store.h"
 

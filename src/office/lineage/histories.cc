@@ -357,7 +357,7 @@ std::optional<Alarm> Histories::left_out_alarm() const {
                   store_.source())};
 }
 
-void Histories::add_to(ReplicaReport& report) const {
+void Histories::add_to(ReplicaReport& report, std::vector<Alarm>& alarms) const {
   const Duration now = environment_.runtime.now();
   const std::string& source = store_.source();
   report.fork = forks_.fork();
@@ -377,7 +377,7 @@ void Histories::add_to(ReplicaReport& report) const {
   }
   if (!forks_.fork()) report.admissible = admissible_;
   if (full_at_ && now - *full_at_ < kFullShownFor) {
-    report.alarms.push_back(
+    alarms.push_back(
         {"pool_full",
          fmt::format("spans of another history of {} find no room, and are not kept", source),
          "Stop the plant that should not be sending, and rule on the fork. A plant that is "

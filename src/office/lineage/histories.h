@@ -2,6 +2,7 @@
 // the pool and the store (docs/internals/office.md).
 #pragma once
 
+#include "office/cluster/report.h"
 #include "office/lineage/conflict_watch.h"
 #include "office/lineage/fork_watch.h"
 #include "office/lineage/pool_copier.h"
@@ -76,7 +77,7 @@ class Histories {
   std::vector<storage::PoolName> left_out() const;
   std::optional<Alarm> left_out_alarm() const;
   std::optional<Alarm> conflicts_alarm() const { return conflicts_.alarm(); }
-  void add_to(ReplicaReport& report) const;
+  void add_to(ReplicaReport& report, std::vector<Alarm>& alarms) const;
   PoolMemory memory() const;
   Result<PoolSurvey::Reply> answer(const PoolSurvey& survey);
   void answer(const PoolChunk& chunk, Calls::Respond<PoolChunk> respond) {

@@ -4,7 +4,7 @@
 #pragma once
 
 #include "link/format/span_proof.h"
-#include "office/cluster/report.h"
+#include "office/cluster/history_facts.h"
 #include "office/lineage/span_tree.h"
 #include "store/office_store.h"
 

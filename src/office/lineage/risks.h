@@ -1,7 +1,7 @@
 // What a ruling may cost. An operator accepts each risk by its own name.
 #pragma once
 
-#include "office/cluster/report.h"
+#include "office/cluster/history_facts.h"
 
 namespace weir::office {
 

@@ -1,7 +1,8 @@
 // Where a new lineage would begin, if an operator asked for one.
 #pragma once
 
-#include "office/cluster/report.h"
+#include "link/format/manifest.h"
+#include "office/cluster/history_facts.h"
 #include "store/office_store.h"
 
 namespace weir::office {

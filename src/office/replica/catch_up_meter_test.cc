@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "link/format/manifest.h"
+
 namespace weir::office {
 namespace {
 

@@ -64,15 +64,15 @@ void ChainClock::hear_clocks() {
   for (const NodeName& peer : peers_.holders()) {
     const ReplicaReport* report = peers_.report_of(peer);
     if (report == nullptr) continue;
-    const Duration reported_at = now() - peers_.roster.silent_for(peer);
+    const PeerProgress::Holder& holder = peers_.of(peer);
     if (peers_.placement.is_replica(peer) && report->state != ReplicaState::failed) {
-      clocks_.hear(peer, report->wall_ns, reported_at);
+      clocks_.hear(peer, holder.wall_ns, holder.heard_at);
     }
     if (report->chain.complete_through_ns) peer_has_time = true;
     if (report->state == ReplicaState::open) peer_has_time = peer_has_time.value_or(false);
     manifests_.suggest_offset(report->chain.clock_offset);
     if (report->chain.plant_clock)
-      manifests_.suggest_clock(*report->chain.plant_clock, reported_at);
+      manifests_.suggest_clock(*report->chain.plant_clock, holder.last_made_at);
   }
   manifests_.through().set_peer_may_have_time(peer_has_time.value_or(!peers_.replicas().empty()));
 }
@@ -88,7 +88,7 @@ void ChainClock::heed_peers(bool hears_nothing) {
   for (const NodeName& peer : peers_.replicas()) {
     const ReplicaReport* report = peers_.report_of(peer);
     if (report == nullptr || report->state != ReplicaState::open) continue;
-    const Duration reported_at = now() - peers_.roster.silent_for(peer);
+    const Duration reported_at = peers_.of(peer).heard_at;
     is_contradicted = is_contradicted.value_or(true) && report->hears_nothing &&
                       manifests_.heard_at() < reported_at - kLagTolerance;
     if (!report->withheld || report->placement_version != peers_.placement.version) continue;
@@ -105,11 +105,9 @@ void ChainClock::report(SourceStatus shown, bool is_open, ChainReport& report) {
       manifests_.complete_through_ns() ? shown.shown_through_ns() : std::nullopt;
   withheld_.reset();
   if (shown.withholds_time()) withheld_ = {*shown.taken_back_ns, shown.doubt, wall_ns()};
-  if (!withheld_ || !is_open) {
-    time_shown_at_ = now();
-  } else if (now() - time_shown_at_ >= kWithheldAlarmAfter) {
-    report.alarms.push_back({withheld_alarm(store_.source(), shown.doubt)});
-  }
+  if (!withheld_ || !is_open) time_shown_at_ = now();
+  has_long_withheld_ = now() - time_shown_at_ >= kWithheldAlarmAfter;
+  if (has_long_withheld_) report.alarms.push_back({withheld_alarm(store_.source(), shown.doubt)});
 }
 
 SourceStatus ChainClock::status(ChainState state, Position newest) const {

@@ -3,8 +3,9 @@
 #pragma once
 
 #include "node/peer_clocks.h"
+#include "office/cluster/chain_report.h"
 #include "office/lag/manifest_tracker.h"
-#include "office/replica/chain_peers.h"
+#include "office/replica/peer_progress.h"
 #include "office/replica/saved_state.h"
 #include "store/office_store.h"
 
@@ -17,7 +18,7 @@ class ChainClock {
   struct Parts {
     Environment environment;
     const OfficeStore& store;
-    const ChainPeers& peers;
+    const PeerProgress& peers;
     ManifestTracker& manifests;
   };
 
@@ -39,6 +40,7 @@ class ChainClock {
   // As in ReplicaReport.
   std::optional<int64_t> given_ns() const;
   const std::optional<WithheldTime>& withheld() const { return withheld_; }
+  bool has_long_withheld() const { return has_long_withheld_; }
   SourceStatus status(ChainState state, Position newest) const;
   // What `earlier` becomes for a read that ends at `last`.
   SourceStatus status_at(SourceStatus earlier, const Boundary& last, int64_t through_ns) const;
@@ -48,13 +50,14 @@ class ChainClock {
 
   Runtime& runtime_;
   const OfficeStore& store_;
-  const ChainPeers& peers_;
+  const PeerProgress& peers_;
   ManifestTracker& manifests_;
   PeerClocks clocks_;
   SavedState<CompleteThrough::Saved> saved_;
   Duration saved_at_{};
   std::optional<WithheldTime> withheld_;
   Duration time_shown_at_{};
+  bool has_long_withheld_ = false;
 };
 
 }  // namespace weir::office

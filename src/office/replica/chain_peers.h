@@ -1,4 +1,4 @@
-// The other replicas of one chain, as far as their reports show them.
+// The replicas of one chain, as a node's door sees them. A replica has peer_progress.h.
 #pragma once
 
 #include "office/cluster/directory.h"
@@ -19,13 +19,6 @@ struct ChainPeers {
   // Null if that node is down, or has no copy.
   const ReplicaReport* report_of(const NodeName& peer) const {
     return roster.replica_on(peer, source);
-  }
-  Position furthest_open() const {
-    Position furthest;
-    for (const NodeName& peer : placement.replicas) {
-      if (roster.is_open(peer, source)) furthest = std::max(furthest, report_of(peer)->position);
-    }
-    return furthest;
   }
 
   std::vector<NodeName> without_self(std::vector<NodeName> nodes) const {

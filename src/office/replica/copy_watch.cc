@@ -17,7 +17,7 @@ bool stands_still(ChainState state) { return state >= ChainState::silent; }
 const ReplicaReport* CopyWatch::report_of(const NodeName& name) const {
   const ReplicaReport* report = peers_.report_of(name);
   const bool is_mute =
-      report == nullptr || report->state == ReplicaState::failed || peers_.roster.is_stuck(name);
+      report == nullptr || report->state == ReplicaState::failed || peers_.of(name).is_stuck;
   return is_mute ? nullptr : report;
 }
 
@@ -76,13 +76,12 @@ void CopyWatch::tick(const Facts& facts) {
 }
 
 void CopyWatch::note_silence(const NodeName& name, Peer& peer, const Facts& facts) {
-  const Roster& roster = peers_.roster;
   const auto is_still_heard = [&](const NodeName& other) {
-    return roster.silent_for(other) < Roster::kDownAfter / 2;
+    return peers_.of(other).silent_for < Roster::kDownAfter / 2;
   };
   // If it is this node that was away, the peer may have gone on long after its last report.
   if (std::exchange(peer.is_heard, false) &&
-      (!roster.is_heard_since_waking(name) ||
+      (!peers_.of(name).is_heard_since_waking ||
        std::ranges::none_of(peers_.holders(), is_still_heard))) {
     doubt(name, peer);
   }
@@ -91,9 +90,9 @@ void CopyWatch::note_silence(const NodeName& name, Peer& peer, const Facts& fact
                         (record_.retirement && record_.retirement->newest == store_.position());
   // A peer may answer the gate before its first report has come.
   peer.is_excused |= is_whole && (facts.now - gated_at_ >= Roster::kDownAfter ||
-                                  roster.silent_for(name) >= 2 * Roster::kDownAfter);
+                                  peers_.of(name).silent_for >= 2 * Roster::kDownAfter);
   peer.is_ahead = false;
-  const ReplicaReport* last = roster.last_replica_on(name, peers_.source);
+  const ReplicaReport* last = peers_.of(name).last.get();
   if (last == nullptr || peer.is_excused || !stands_still(facts.state) || last->fork) return;
   Holdings sealed = last->holdings;
   sealed.held = sealed.held_files;
@@ -174,14 +173,16 @@ std::optional<Alarm> CopyWatch::alarm_about(const NodeName& name, const Peer& pe
                            peers_.self)};
 }
 
-void CopyWatch::add_to(ReplicaReport& report) const {
+void CopyWatch::add_to(ReplicaReport& report, std::vector<Alarm>& alarms) const {
   report.lacks_copies = lacks_copies();
   for (const auto& [name, peer] : known_) {
     const bool is_current = !succeeds(name) || peer.placement_version == record_.placement.version;
     if (peer.has_all && is_current && (record_.placement.move || is_old_copy(name)))
       report.copied_from.insert(name);
-    if (std::optional<Alarm> alarm = alarm_about(name, peer))
-      report.alarms.push_back(*std::move(alarm));
+    if (std::optional<Alarm> alarm = alarm_about(name, peer)) {
+      alarms.push_back(*std::move(alarm));
+      report.cannot_copy = true;
+    }
   }
 }
 

@@ -9,7 +9,7 @@
 #pragma once
 
 #include "office/lineage/pool_copier.h"
-#include "office/replica/chain_peers.h"
+#include "office/replica/peer_progress.h"
 #include "office/replica/peer_repair.h"
 
 namespace weir::office {
@@ -19,7 +19,7 @@ class CopyWatch {
   // The references are the replica's own members.
   struct Parts {
     const SourceRecord& record;
-    const ChainPeers& peers;
+    const PeerProgress& peers;
     const OfficeStore& store;
     PeerRepair& repair;
     const PoolCopier& copier;
@@ -49,7 +49,7 @@ class CopyWatch {
   bool lacks_copies() const;
   // The same, but only of the peers that it can hear.
   bool is_copying() const;
-  void add_to(ReplicaReport& report) const;
+  void add_to(ReplicaReport& report, std::vector<Alarm>& alarms) const;
 
  private:
   struct Peer {
@@ -77,7 +77,7 @@ class CopyWatch {
   std::optional<Alarm> alarm_about(const NodeName& name, const Peer& peer) const;
 
   const SourceRecord& record_;
-  const ChainPeers& peers_;
+  const PeerProgress& peers_;
   const OfficeStore& store_;
   PeerRepair& repair_;
   const PoolCopier& copier_;

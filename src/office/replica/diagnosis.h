@@ -1,7 +1,7 @@
 // Turns what a replica has heard and what it lacks into a chain's state, progress and alarms.
 #pragma once
 
-#include "office/cluster/report.h"
+#include "office/cluster/chain_report.h"
 #include "office/lag/manifest_tracker.h"
 #include "office/replica/catch_up_meter.h"
 #include "office/replica/gateway_watch.h"

@@ -349,7 +349,7 @@ std::vector<NodeName> leave_one_replica_running(World& world) {
 }
 
 TEST(Diagnosis, AChainIsHaltedIfOnlyOneReplicaGetsPastTheGap) {
-  World world({});
+  World world({.budget = kWithoutATail});
   const std::vector<NodeName> stopped = leave_one_replica_running(world);
   world.empty_caches();
   // Its reports reach o6, but no replica can fetch from it.

@@ -24,8 +24,7 @@ bool Dissent::is_calm() const {
 
 bool Dissent::leads_a_laggard() const {
   const auto lacks_some = [&](const NodeName& node) {
-    return peers_.roster.is_open(node, peers_.source) &&
-           !peers_.report_of(node)->chain.gaps.empty();
+    return peers_.is_open(node) && !peers_.report_of(node)->chain.gaps.empty();
   };
   return !lacks_some(peers_.self) && std::ranges::any_of(peers_.replicas(), lacks_some);
 }
@@ -74,7 +73,7 @@ bool Dissent::is_outvoted() const {
   }
   const std::set<NodeName> against = dissenters();
   const size_t votes = std::ranges::count_if(against, [&](const NodeName& peer) {
-    return peers_.roster.is_open(peer, peers_.source) &&
+    return peers_.is_open(peer) &&
            std::ranges::none_of(peers_.report_of(peer)->dissenters,
                                 [&](const NodeName& other) { return against.contains(other); });
   });

@@ -1,7 +1,7 @@
 // Whether a replica holds another history than its peers. Reads and repairs both find that out.
 #pragma once
 
-#include "office/replica/chain_peers.h"
+#include "office/replica/peer_progress.h"
 #include "office/replica/peer_repair.h"
 #include "office/replica/quorum_read.h"
 
@@ -9,7 +9,7 @@ namespace weir::office {
 
 class Dissent {
  public:
-  Dissent(const ChainPeers& peers, QuorumRead& reads, const PeerRepair& repair)
+  Dissent(const PeerProgress& peers, QuorumRead& reads, const PeerRepair& repair)
       : peers_(peers), reads_(reads), repair_(repair) {}
 
   // Tries a read every three seconds, even when nobody else does, and each second or sooner while
@@ -28,7 +28,7 @@ class Dissent {
   bool has_shown_another_history(const NodeName& peer) const;
   bool leads_a_laggard() const;
 
-  const ChainPeers& peers_;
+  const PeerProgress& peers_;
   QuorumRead& reads_;
   const PeerRepair& repair_;
   Duration compared_at_{};

@@ -1,6 +1,4 @@
 // With one replica down and one behind, reads answer as of an earlier point, and never go back.
-#include <gtest/gtest-spi.h>
-
 #include "office/test_world.h"
 #include "store/test_node.h"
 
@@ -131,22 +129,21 @@ TEST_F(EarlierReadWithoutWitnesses, NorAtANodeThatIsCutOffFromBoth) {
   }
 }
 
-TEST(EarlierReadsStatus, KnownBugItPassesOverOneThatGotStuckUnheard) {
-  World world({.nodes = 3});
-  world.run_for(12s);
-  world.network.faults.cut = {{"o2", "o3"}};
-  world.run_for(100ms);
-  world.machine("o2").disk.faults.capacity_bytes = 1;
-  world.run_for(4s);
-  Position applied;
-  // Just before the next trial read.
-  world.eventually([&] {
-    applied = world.office("o3").overview().chains.at(0).applied;
-    return applied > world.office("o1").replica("s01")->report().agreed + 2;
-  });
-  world.network.isolate("o3");
-  const Position seen = world.read_on("o1").value().snapshot->position();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(applied, seen), "applied");
+// At any moment between two trial reads.
+TEST(EarlierReadsStatus, ItAllowsForOneThatGotStuckUnheard) {
+  for (Duration wait = 0s; wait < 1200ms; wait += 100ms) {
+    World world({.nodes = 3});
+    world.run_for(12s);
+    world.network.faults.cut = {{"o2", "o3"}};
+    world.run_for(100ms);
+    world.machine("o2").disk.faults.capacity_bytes = 1;
+    const Position stuck_at = world.office("o2").replica("s01")->store().position();
+    world.run_for(4s + wait);
+    const Position applied = world.office("o3").overview().chains.at(0).applied;
+    EXPECT_GT(applied, stuck_at + 2);
+    world.network.isolate("o3");
+    EXPECT_LE(applied, world.read_on("o1").value().snapshot->position()) << format_duration(wait);
+  }
 }
 
 // The witnesses let o1 open without that point, which is then on o3's disk alone.

@@ -24,7 +24,7 @@ class Eras {
     Runtime& runtime;
     OfficeStore& store;
     const SourceRecord& record;
-    const ChainPeers& peers;
+    const PeerProgress& peers;
     const Dissent& dissent;
     Histories& histories;
   };
@@ -55,7 +55,7 @@ class Eras {
 
   OfficeStore& store_;
   const SourceRecord& record_;
-  const ChainPeers& peers_;
+  const PeerProgress& peers_;
   const Dissent& dissent_;
   Histories& histories_;
   std::function<void()> changed_;

@@ -2,7 +2,7 @@
 // forecasts. No I/O.
 #pragma once
 
-#include "office/cluster/report.h"
+#include "office/cluster/chain_report.h"
 #include "office/door/messages.h"
 
 namespace weir::office {

@@ -2,7 +2,7 @@
 // that a person can read to the plant over the telephone.
 #pragma once
 
-#include "office/cluster/report.h"
+#include "office/cluster/chain_report.h"
 #include "office/lag/manifest_tracker.h"
 
 namespace weir::office {

@@ -4,14 +4,14 @@
 // replicas would never agree where the chain ends, which every ruling needs.
 #pragma once
 
-#include "office/replica/chain_peers.h"
+#include "office/replica/peer_progress.h"
 #include "store/office_store.h"
 
 namespace weir::office {
 
 class LoneDamage {
  public:
-  LoneDamage(OfficeStore& store, const ChainPeers& peers) : store_(store), peers_(peers) {}
+  LoneDamage(OfficeStore& store, const PeerProgress& peers) : store_(store), peers_(peers) {}
 
   void tick(Duration now, bool forked);
   // Then the store must be opened again, to stand where it now does.
@@ -21,7 +21,7 @@ class LoneDamage {
   std::optional<EraPosition> begins_after(bool forked) const;
 
   OfficeStore& store_;
-  const ChainPeers& peers_;
+  const PeerProgress& peers_;
   std::optional<Duration> since_;
   bool given_up_ = false;
 };

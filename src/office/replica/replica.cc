@@ -4,6 +4,7 @@
 
 #include "base/damage.h"
 #include "base/log.h"
+#include "office/cluster/report_pace.h"
 #include "office/cluster/state_file.h"
 #include "office/lineage/succession.h"
 #include "store/lineage/inserted_breaks.h"
@@ -47,12 +48,12 @@ Result<Replica::Disk> Replica::load(Environment environment, const std::string& 
 }
 
 Replica::Replica(Node node, Calls& transfers, Disk disk, const ChainOptions& options,
-                 SourceRecord record)
+                 SourceRecord record, PeerProgress::Message peers)
     : node_(node),
       folder_(std::move(disk.folder)),
       options_(options),
       store_(std::move(disk.store)),
-      peers_{self(), store_->source(), record_.placement, node.roster},
+      peers_(self(), store_->source(), record_.placement),
       window_(node.environment, folder_, std::move(disk.window)),
       seal_files_(*store_, std::bind_front(&Window::keep, &window_)),
       repair_(node.environment.runtime, node.exchange, *store_),
@@ -86,7 +87,7 @@ Replica::Replica(Node node, Calls& transfers, Disk disk, const ChainOptions& opt
   record_ = record;
   record_.placement = {};
   histories_.start(std::move(disk.memory.forks));
-  adopt(std::move(record));
+  adopt(std::move(record), std::move(peers));
   store_changed();
 }
 
@@ -122,7 +123,14 @@ bool Replica::keeps_gate_under(const Placement& next) const {
           next.replicas == after_move(placement, *placement.move).replicas);
 }
 
-void Replica::adopt(SourceRecord record) {
+void Replica::hear(PeerProgress::Message peers) {
+  peers_.hear(std::move(peers));
+  // A read goes by the replicas' clocks, also while no tick comes.
+  if (has_rested_) clock_.hear_clocks();
+}
+
+void Replica::adopt(SourceRecord record, PeerProgress::Message holders) {
+  peers_.hear(std::move(holders));
   // A replica that was alone has made every change itself, unless its disk is old.
   const bool outgrown = peers().empty() && record.placement.version > record_.placement.version + 1;
   if ((!record_.placement.is_replica(self()) && !keeps_gate_under(record.placement)) || outgrown) {
@@ -199,9 +207,22 @@ void Replica::store_changed() {
   quorum_read_.advance();
 }
 
-void Replica::rest() {
+bool Replica::may_rest(const ReplicaReport& report) const {
+  return is_at_ease(report) && peers_.are_at_ease() && peers_.furthest_open() <= position() &&
+         !record_.placement.move && !record_.pending_break && !record_.due_admission &&
+         read_failure().empty();
+}
+
+bool Replica::rest() {
   has_rested_ = true;
   quorum_read_.advance();
+  if (!read_failure().empty() || !gate_.is_open() || eras_.is_forked()) return false;
+  if (told_lag_.is_known()) {
+    const Result<Duration> lag = manifests_.lag(now());
+    if (!lag.ok() || told_lag_.misleads(*lag, now())) return false;
+  }
+  if (chain_report_.state != ChainState::live) return position() == ticked_at_;
+  return store_->sealed().position == sealed_at_tick_ && store_->gaps().empty();
 }
 
 void Replica::tick(bool may_open, bool node_is_busy) {
@@ -227,6 +248,9 @@ void Replica::tick(bool may_open, bool node_is_busy) {
   note_copies();
   clock_.heed_peers(diagnosis_.is_long_silent(manifests_, now()));
   diagnose(supply);
+  told_lag_.tell(chain_report_.lag, now());
+  ticked_at_ = position();
+  sealed_at_tick_ = store_->sealed().position;
   if (now() - remembered_at_ >= (has_rested_ ? kRememberAtEaseEvery : kRememberEvery)) remember();
   clock_.remember(std::exchange(has_rested_, false));
 }
@@ -297,7 +321,7 @@ void Replica::mend() {
     const ReplicaReport* report = source_of_repairs(peer);
     if (report == nullptr) continue;
     holdings[peer] = {report->holdings, report->state == ReplicaState::open,
-                      node_.roster.silent_for(peer)};
+                      peers_.of(peer).silent_for};
     // Held spans may be of two histories and never fit, and a ruling waits for pulls to end.
     if (stopped) holdings[peer].holdings.held.clear();
   }

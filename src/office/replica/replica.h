@@ -5,8 +5,8 @@
 #include "office/cluster/directory.h"
 #include "office/cluster/options.h"
 #include "office/cluster/roll_call.h"
-#include "office/cluster/roster.h"
 #include "office/intake/deliveries.h"
+#include "office/lag/told_lag.h"
 #include "office/lineage/earlier_gap.h"
 #include "office/lineage/histories.h"
 #include "office/lineage/old_import.h"
@@ -39,7 +39,8 @@ struct ReplicaMemory {
   std::optional<Halt> halt;
 };
 
-// Lives on the loop, and may be destroyed at any time.
+// Lives on the loop, and may be destroyed at any time. It has its own copy of the chain's record,
+// and hears of its peers only by `hear`.
 class Replica final : QuorumRead::Reader {
  public:
   // What the replicas on one node share.
@@ -47,7 +48,6 @@ class Replica final : QuorumRead::Reader {
     Environment environment;
     Calls& calls;
     SpanExchange& exchange;
-    const Roster& roster;
     const RollCall& roll_call;
     Attester& attester;
   };
@@ -69,10 +69,13 @@ class Replica final : QuorumRead::Reader {
 
   // `record` must name this node as a holder, here and in `adopt`. Large messages go by
   // `transfers`.
-  Replica(Node node, Calls& transfers, Disk disk, const ChainOptions& options, SourceRecord record);
+  Replica(Node node, Calls& transfers, Disk disk, const ChainOptions& options, SourceRecord record,
+          PeerProgress::Message peers);
   ~Replica() override;
 
-  void adopt(SourceRecord record);
+  void adopt(SourceRecord record, PeerProgress::Message peers);
+  bool is_news(const PeerProgress::Message& peers) const { return peers_.is_news(peers); }
+  void hear(PeerProgress::Message peers);
   // Until `may_open`, the node is not sure that its placement is current. A busy node has
   // another chain catching up.
   void tick(bool may_open, bool node_is_busy);
@@ -93,8 +96,10 @@ class Replica final : QuorumRead::Reader {
   void read(Callback<Result<PinnedSource>> done, bool may_give_way) {
     quorum_read_.read(std::move(done), may_give_way);
   }
-  // In place of a `tick`, while the chain is at ease.
-  void rest();
+  // Whether it can do without ticks for a while, if `report` is that of the last.
+  bool may_rest(const ReplicaReport& report) const;
+  // In place of a `tick`. False if something has happened that calls for one.
+  bool rest();
   void hurry_reads() { quorum_read_.hurry(); }
   // Why the last read here failed, or empty. There is one every few seconds at least.
   const std::string& read_failure() const { return quorum_read_.failure(); }
@@ -184,7 +189,7 @@ class Replica final : QuorumRead::Reader {
   ChainOptions options_;
   SourceRecord record_;
   std::unique_ptr<OfficeStore> store_;
-  ChainPeers peers_;
+  PeerProgress peers_;
   Window window_;
   SealFiles seal_files_;
   PeerRepair repair_;
@@ -207,10 +212,13 @@ class Replica final : QuorumRead::Reader {
   Diagnosis diagnosis_;
   EarlierGapWatch earlier_gap_;
   ChainReport chain_report_;
+  ToldLag told_lag_;
 
   SavedState<ReplicaMemory> memory_;
   std::vector<KeyId> signed_with_;  // the newest file
   Position position_;
+  Position ticked_at_;  // the position at the last tick
+  Position sealed_at_tick_;
   Duration gated_since_;
   Duration remembered_at_{};
   bool has_rested_ = false;  // since the last tick

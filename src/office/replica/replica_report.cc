@@ -57,10 +57,9 @@ std::vector<Alarm> Replica::alarms() const {
 }
 
 Diagnosis::Facts Replica::facts_for_diagnosis(const Supply& supply) const {
-  const std::string& source = store_->source();
   const auto is_ahead = [&](const NodeName& peer) {
-    if (!node_.roster.is_open(peer, source)) return false;
-    const ReplicaReport& report = *node_.roster.replica_on(peer, source);
+    if (!peers_.is_open(peer)) return false;
+    const ReplicaReport& report = *peers_.report_of(peer);
     const Position applied = store_->complete_through().position;
     const auto blocks = [&](Range range) { return range.covers({applied, applied + 1}); };
     return report.position > store_->position() &&
@@ -69,11 +68,9 @@ Diagnosis::Facts Replica::facts_for_diagnosis(const Supply& supply) const {
   std::optional<ChainAlarm> peers_halt;
   double peers_progress = 0;
   for (const NodeName& peer : peers()) {
-    const ReplicaReport* report = node_.roster.replica_on(peer, source);
-    if (report != nullptr && report->chain.state == ChainState::halted &&
-        report->position == store_->position() && !report->chain.alarms.empty()) {
-      peers_halt = report->chain.alarms.front();
-    }
+    const ReplicaReport* report = peers_.report_of(peer);
+    if (report != nullptr && report->chain.halt && report->position == store_->position())
+      peers_halt = report->chain.halt;
     if (report != nullptr && report->chain.catch_up)
       peers_progress = std::max(peers_progress, report->chain.catch_up->progress);
   }
@@ -163,11 +160,9 @@ ReplicaReport Replica::report() const {
                        .stored_bytes = stats.file_bytes + stats.held_bytes + stats.live_bytes,
                        .wall_ns = node_.environment.runtime.wall_ns(),
                        .retention = store_->retention_control().report(),
-                       .alarms = alarms(),
                        .given_ns = clock_.given_ns(),
                        .agreed = std::min(quorum_read_.agreed().position, store_->position()),
-                       .earlier_read = earlier_read(),
-                       .chain = chain_report_,
+                       .chain = progress_of(chain_report_),
                        .withheld = clock_.withheld(),
                        .hears_nothing = diagnosis_.is_long_silent(manifests_, now())};
   report.rows_per_second = stats.rows_per_second;
@@ -179,8 +174,13 @@ ReplicaReport Replica::report() const {
   if (manifests_.newest()) report.signed_through = manifests_.newest()->head.position;
   report.cold_bytes = stats.cold_bytes;
   report.erasure_digest = store_->cold_keeper().erasure_digest();
-  histories_.add_to(report);
-  copies_.add_to(report);
+  report.has_long_withheld = clock_.has_long_withheld();
+  report.made_at = now();
+  report.lag_corrections = told_lag_.corrections();
+  ReplicaStatus status{chain_report_, alarms(), earlier_read(), told_lag_.grows()};
+  histories_.add_to(report, status.alarms);
+  copies_.add_to(report, status.alarms);
+  attach(status, report);
   return report;
 }
 

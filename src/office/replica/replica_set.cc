@@ -4,15 +4,19 @@
 
 #include "base/log.h"
 #include "office/cluster/report_parts.h"
+#include "office/replica/chain_peers.h"
 #include "office/replica/old_copies.h"
 #include "store/pool/pool_folder.h"
 
 namespace weir::office {
 namespace {
 
-// On a node with many replicas, one that is at ease takes part in one of this many ticks.
-constexpr uint64_t kTicksAtEase = 4;
-constexpr uint64_t kTicksPerWholeReport = 100;
+constexpr uint64_t kTicksOfRest = 10;
+constexpr uint64_t kTicksOfDormancy = 50;
+// What has woken a replica may take it some steps.
+constexpr uint64_t kTicksAwake = 10;
+// A reading of a peer's clock lasts 3 s.
+constexpr uint64_t kTicksPerBriefing = 10;
 // Time for a closed store's last writes to end, or a failed disk to recover.
 constexpr Duration kReopenAfter = 3s;
 // Time for queries to finish with a copy that has moved away.
@@ -31,13 +35,25 @@ Status not_here(const std::string& source) {
   return unavailable("this node has no open copy of {}", source);
 }
 
+ReplicaReport failure_report(const Environment& environment, const std::string& source,
+                             const Status& failure) {
+  ReplicaReport report{.state = ReplicaState::failed, .made_at = environment.runtime.now()};
+  const Alarm alarm{"replica_failed",
+                    fmt::format("{} cannot open its copy of {}: {}", environment.transport.self(),
+                                source, message_of(failure)),
+                    "Check the disk. The office moves the chain if it has a spare node."};
+  attach({.alarms = {alarm}}, report);
+  return report;
+}
+
 }  // namespace
 
 ReplicaSet::ReplicaSet(Replica::Node node, DoorCalls& doors, const OfficeOptions& options,
-                       const Directory& directory)
+                       const Directory& directory, const Roster& roster)
     : node_(node),
       options_(options),
       directory_(directory),
+      roster_(roster),
       imports_(node.environment, "office-imports") {
   serve();
   serve_doors(doors);
@@ -45,7 +61,7 @@ ReplicaSet::ReplicaSet(Replica::Node node, DoorCalls& doors, const OfficeOptions
 
 void ReplicaSet::serve() {
   node_.calls.serve<Probe>([this](const NodeName& from, const Probe& probe, auto respond) {
-    Replica* replica = find(probe.chain.source);
+    Replica* replica = wake(probe.chain.source);
     respond(replica != nullptr ? replica->answer(from, probe) : not_here(probe.chain.source));
   });
   node_.calls.serve<Confirm>([this](const NodeName& from, const Confirm& confirm, auto respond) {
@@ -60,18 +76,18 @@ void ReplicaSet::serve() {
         replica->answer(request, std::move(respond));
       });
   node_.calls.serve<OpenGate>([this](const NodeName&, const OpenGate& request, auto respond) {
-    Replica* replica = find(request.source);
+    Replica* replica = wake(request.source);
     const Status forced = replica != nullptr ? replica->force_gate() : not_here(request.source);
     respond(forced.ok() ? Result<Done>(Done{}) : forced);
   });
   imports_.serve<OldExport>([this](const NodeName&, OldExport file, auto respond) {
-    Replica* replica = find(file.source);
+    Replica* replica = wake(file.source);
     if (replica == nullptr) return respond(not_here(file.source));
     replica->take(std::move(file), std::move(respond));
   });
   imports_.serve<PoolSurvey>([this](const NodeName&, const PoolSurvey& survey, auto respond) {
     if (const PoolSurvey::Reply* offer = offer_of(survey.source)) return respond(*offer);
-    Replica* replica = find(survey.source);
+    Replica* replica = wake(survey.source);
     respond(replica != nullptr ? replica->histories().answer(survey) : not_here(survey.source));
   });
   imports_.serve<PoolChunk>([this](const NodeName&, const PoolChunk& chunk, auto respond) {
@@ -91,14 +107,14 @@ void ReplicaSet::serve_doors(DoorCalls& calls) {
   node_.environment.transport.listen(kTidingsChannel,
                                      std::bind_front(&ReplicaSet::take_tidings, this));
   calls.questions.serve<SpanQuery>([this](const NodeName&, const SpanQuery& query, auto respond) {
-    Replica* replica = find(query.source);
+    Replica* replica = wake(query.source);
     if (replica == nullptr) return respond(not_here(query.source));
     SpanQuery::Reply holdings;
     for (const SpanQuestion& span : query.spans) holdings.push_back(replica->inlet().answer(span));
     respond(std::move(holdings));
   });
   calls.pieces.serve<SpanPiece>([this](const NodeName& from, SpanPiece piece, auto respond) {
-    Replica* replica = find(piece.source);
+    Replica* replica = wake(piece.source);
     if (replica == nullptr) return respond(not_here(piece.source));
     if (from != node_.environment.transport.self()) piece.path.clear();
     replica->inlet().take(std::move(piece), std::move(respond));
@@ -122,7 +138,10 @@ void ReplicaSet::take_tidings(const NodeName& from, const std::string& message) 
       replica->inlet().expect(from, std::move(coming.ranges));
   }
   for (const HeardFile& file : tidings->files) {
-    if (Replica* replica = find(file.source)) replica->take(file);
+    const auto slot = slots_.find(file.source);
+    if (slot == slots_.end() || !slot->second.replica) continue;
+    if (slot->second.is_dormant) wake(file.source, slot->second, 0);
+    slot->second.replica->take(file);
   }
 }
 
@@ -149,16 +168,56 @@ const ChainOptions& ReplicaSet::options_for(const std::string& source) const {
   return own == options_.chains.end() ? options_.chain : own->second;
 }
 
+PeerProgress::Message ReplicaSet::peers_of(const std::string& source) const {
+  return PeerProgress::message_for(source, directory_.sources.at(source).placement, roster_,
+                                   node_.environment.runtime.now());
+}
+
+// A replica times each trouble from its last tick without it. So a dormant one first has that tick.
+void ReplicaSet::wake(const std::string& source, Slot& slot, uint64_t for_ticks) {
+  const auto record = directory_.sources.find(source);
+  if (std::exchange(slot.is_dormant, false) && ticks_ >= slot.ticked_at + kTicksOfRest &&
+      record != directory_.sources.end()) {
+    slot.ticked_at = ticks_;
+    tick_replica(source, record->second, *slot.replica);
+  }
+  slot.due_at = 0;
+  slot.awake_until = std::max(slot.awake_until, ticks_ + for_ticks);
+}
+
+Replica* ReplicaSet::wake(const std::string& source) {
+  const auto slot = slots_.find(source);
+  if (slot == slots_.end() || !slot->second.replica) return nullptr;
+  wake(source, slot->second, kTicksAwake);
+  return slot->second.replica.get();
+}
+
+void ReplicaSet::tell_of_peers(const std::string& source, Slot& slot) {
+  PeerProgress::Message peers = peers_of(source);
+  if (slot.due_at > ticks_ && slot.replica->is_news(peers)) wake(source, slot, 0);
+  slot.replica->hear(std::move(peers));
+}
+
+void ReplicaSet::hear_of(const std::string& source) {
+  const auto slot = slots_.find(source);
+  if (slot != slots_.end() && slot->second.replica) tell_of_peers(source, slot->second);
+}
+
 void ReplicaSet::adopt() {
-  all_awake_at_ = ticks_ + 1;
   if (directory_.version > 0) strays_ = {options_, directory_};
+  for (const auto& [source, record] : directory_.sources) slots_.try_emplace(source);
   for (auto& [source, slot] : slots_) {
-    if (!slot.replica) continue;
     const auto record = directory_.sources.find(source);
-    if (record != directory_.sources.end() && holds(record->second)) {
+    const bool is_held = record != directory_.sources.end() && holds(record->second);
+    if (!slot.replica) {
+      if (is_held) slot.due_at = 0;
+    } else if (is_held) {
       // Each chain would otherwise write to the disk whenever any other moves.
       const std::string before = std::exchange(slot.adopted, tagged::encode(record->second));
-      if (slot.adopted != before) slot.replica->adopt(record->second);
+      if (slot.adopted == before) continue;
+      slot.replica->adopt(record->second, peers_of(source));
+      slot.is_dormant = false;
+      wake(source, slot, kTicksAwake);
     } else {
       log::info("{} has moved away", source);
       const bool has_handed_over = slot.replica->has_handed_over();
@@ -169,69 +228,97 @@ void ReplicaSet::adopt() {
 }
 
 void ReplicaSet::close_gates() {
-  all_awake_at_ = ticks_ + 1;
   for (auto& [source, slot] : slots_) {
     if (slot.replica) slot.replica->doubt_disk();
   }
 }
 
 // `number` spreads the chains over the ticks.
-bool ReplicaSet::rests(const std::string& source, const SourceRecord& record, Slot& slot,
-                       size_t number) {
-  if (reported_ <= kFewReplicas) return slot.has_rested = false;
-  if (!slot.has_rested) {
-    slot.may_rest =
-        slot.replica ? is_at_ease(source, record.placement, node_.roster) : !holds(record);
-  }
-  slot.has_rested =
-      slot.may_rest && ticks_ != all_awake_at_ && (ticks_ + number) % kTicksAtEase != 0;
-  if (slot.has_rested && slot.replica) slot.replica->rest();
-  return slot.has_rested;
+bool ReplicaSet::rests(const std::string& source, Slot& slot, size_t number) {
+  if (slot.due_at <= ticks_) return false;
+  if (!slot.replica) return true;
+  if ((ticks_ + number) % kTicksPerBriefing == 0) tell_of_peers(source, slot);
+  return slot.replica->rest() && slot.due_at > ticks_;
+}
+
+// Chance keeps the replicas that something has woken together from staying in step.
+void ReplicaSet::plan_rest(Slot& slot, const ReplicaReport& report) {
+  const bool rests = reported_.size() > kFewReplicas && ticks_ >= slot.awake_until &&
+                     slot.replica->may_rest(report);
+  slot.is_dormant = rests && report.hears_nothing;
+  slot.due_at = 0;
+  if (!rests) return;
+  const uint64_t ticks = slot.is_dormant ? kTicksOfDormancy : kTicksOfRest;
+  slot.due_at = ticks_ + ticks - node_.environment.runtime.random() % (ticks / 5 + 1);
 }
 
 void ReplicaSet::tick(bool directory_is_current, bool directory_is_saved) {
-  const Duration now = node_.environment.runtime.now();
-  const size_t catch_ups = std::ranges::count_if(slots_, [](const auto& slot) {
-    return slot.second.replica && slot.second.replica->is_catching_up();
-  });
   ++ticks_;
-  std::map<std::string, std::vector<NodeName>> old_copies = old_copies_in(directory_, node_.roster);
-  for (size_t number = 0; const auto& [source, record] : directory_.sources) {
-    Slot& slot = slots_[source];
-    if (rests(source, record, slot, number++)) continue;
-    if (!holds(record) || read_failure(slot).empty()) {
-      failing_since_.erase(source);
-    } else {
-      failing_since_.try_emplace(source, now);
-    }
-    std::vector<std::string> wrong;
-    if (slot.replica) wrong = slot.replica->wrong_folders();
-    if (!wrong.empty()) {
-      log::warning("{} holds another history of {}, and is fetched again", wrong.back(), source);
-      slot = {.wrong_folders = std::move(wrong), .closed_at = now};
-    } else if (slot.replica && slot.replica->must_reopen()) {
-      slot = {.closed_at = now};
-    } else if (slot.replica) {
-      RetentionControl& retention = slot.replica->store().retention_control();
-      if (record.retention) retention.apply(*record.retention, directory_is_saved);
-      retention.count_standstill(record.standstills, record.retirement && record.retirement->ages);
-      retention.hold_for(strays_.reason_to_hold(options_for(source)));
-      auto offering = old_copies.extract(source);
-      slot.replica->hear_of_old_copies(offering ? std::move(offering.mapped())
-                                                : std::vector<NodeName>());
-      slot.replica->tick(directory_is_current,
-                         catch_ups > (slot.replica->is_catching_up() ? 1 : 0));
-    } else if (slot.busy) {
-      continue;
-    } else if (!holds(record)) {
-      // No move comes to a node that has failed it, so it must have another chance.
-      const Duration shunned_for =
-          absl::IsResourceExhausted(slot.failure) ? kReopenAfter : kRetryMoveAfter;
-      if (slot.failed_since && now - *slot.closed_at >= shunned_for) slot = {};
-      if (directory_is_current) remove_if_unneeded(source, slot);
-    } else if (!slot.closed_at || now - *slot.closed_at >= kReopenAfter) {
-      open(source, slot);
-    }
+  Conditions conditions{directory_is_current, directory_is_saved,
+                        old_copies_in(directory_, roster_)};
+  for (const auto& [node, record] : directory_.nodes) {
+    if (const NodeReport* report = roster_.report_of(node))
+      conditions.nodes[node] = {report->boot, roster_.is_stuck(node)};
+  }
+  if (ticks_ % kTicksOfRest == 0) disk_days_left_ = find_disk_days_left();
+  const bool wakes_all = conditions != conditions_;
+  conditions_ = std::move(conditions);
+  catch_ups_ = std::ranges::count_if(std::exchange(ticked_, {}), [](const auto* slot) {
+    return slot->second.replica && slot->second.replica->is_catching_up();
+  });
+  for (size_t number = 0; auto& entry : slots_) {
+    auto& [source, slot] = entry;
+    if (!wakes_all && rests(source, slot, number++)) continue;
+    slot.ticked_at = ticks_;
+    ticked_.push_back(&entry);
+    if (const auto record = directory_.sources.find(source); record != directory_.sources.end())
+      tend(source, record->second, slot);
+  }
+}
+
+void ReplicaSet::tick_replica(const std::string& source, const SourceRecord& record,
+                              Replica& replica) {
+  RetentionControl& retention = replica.store().retention_control();
+  if (record.retention) retention.apply(*record.retention, conditions_.directory_is_saved);
+  retention.count_standstill(record.standstills, record.retirement && record.retirement->ages);
+  retention.hold_for(strays_.reason_to_hold(options_for(source)));
+  const auto offering = conditions_.old_copies.find(source);
+  replica.hear_of_old_copies(offering != conditions_.old_copies.end() ? offering->second
+                                                                      : std::vector<NodeName>());
+  replica.tick(conditions_.directory_is_current, catch_ups_ > (replica.is_catching_up() ? 1 : 0));
+}
+
+void ReplicaSet::tend(const std::string& source, const SourceRecord& record, Slot& slot) {
+  const Duration now = node_.environment.runtime.now();
+  if (!holds(record) || read_failure(slot).empty()) {
+    failing_since_.erase(source);
+  } else {
+    failing_since_.try_emplace(source, now);
+  }
+  std::vector<std::string> wrong;
+  if (slot.replica) {
+    slot.replica->hear(peers_of(source));
+    wrong = slot.replica->wrong_folders();
+  }
+  if (!wrong.empty()) {
+    log::warning("{} holds another history of {}, and is fetched again", wrong.back(), source);
+    slot = {.wrong_folders = std::move(wrong), .closed_at = now};
+  } else if (slot.replica && slot.replica->must_reopen()) {
+    slot = {.closed_at = now};
+  } else if (slot.replica) {
+    tick_replica(source, record, *slot.replica);
+  } else if (slot.busy) {
+    return;
+  } else if (!holds(record)) {
+    // No move comes to a node that has failed it, so it must have another chance.
+    const Duration shunned_for =
+        absl::IsResourceExhausted(slot.failure) ? kReopenAfter : kRetryMoveAfter;
+    if (slot.failed_since && now - *slot.closed_at >= shunned_for) slot = {};
+    if (conditions_.directory_is_current) remove_if_unneeded(source, slot);
+    const bool only_waits = slot.removed || (slot.offer && slot.offer->names.empty());
+    if (only_waits && !slot.busy) slot.due_at = ticks_ + kTicksOfDormancy;
+  } else if (!slot.closed_at || now - *slot.closed_at >= kReopenAfter) {
+    open(source, slot);
   }
 }
 
@@ -240,17 +327,16 @@ void ReplicaSet::open(const std::string& source, Slot& slot) {
   slot.removed = false;
   slot.offer.reset();
   // A read error may pass. Replicas that all gave up a journal for one would take shown rows back.
-  const std::vector<NodeName> peers =
-      ChainPeers{node_.environment.transport.self(), source,
-                 directory_.sources.at(source).placement, node_.roster}
-          .replicas();
+  const std::vector<NodeName> peers = ChainPeers{node_.environment.transport.self(), source,
+                                                 directory_.sources.at(source).placement, roster_}
+                                          .replicas();
   const bool has_waited =
       slot.failed_since && node_.environment.runtime.now() - *slot.failed_since >= kCutAfter;
   ChainOptions options = options_for(source);
   options.store.cut_at_bad_sector =
       !peers.empty() && std::ranges::all_of(peers, [&](const NodeName& peer) {
-        const ReplicaReport* report = node_.roster.replica_on(peer, source);
-        return node_.roster.is_open(peer, source) ||
+        const ReplicaReport* report = roster_.replica_on(peer, source);
+        return roster_.is_open(peer, source) ||
                (has_waited && report != nullptr && report->state == ReplicaState::gated);
       });
   // A copy that was open before may still have writes on the replicas' lane.
@@ -273,8 +359,9 @@ void ReplicaSet::open(const std::string& source, Slot& slot) {
         if (!disk.ok()) slot.failed_since = failed_since;
         const auto record = directory_.sources.find(source);
         if (!disk.ok() || record == directory_.sources.end() || !holds(record->second)) return;
-        slot.replica = std::make_unique<Replica>(node_, imports_, *std::move(disk),
-                                                 options_for(source), record->second);
+        slot.replica =
+            std::make_unique<Replica>(node_, imports_, *std::move(disk), options_for(source),
+                                      record->second, peers_of(source));
         // Before it answers at a peer's gate.
         if (const std::optional<RetentionRecord>& retention = record->second.retention) {
           slot.replica->store().retention_control().apply(*retention);
@@ -291,7 +378,7 @@ const PoolSurvey::Reply* ReplicaSet::offer_of(const std::string& source) const {
 
 void ReplicaSet::make_offer(const std::string& source, Slot& slot) {
   const SourceRecord& record = directory_.sources.at(source);
-  const Holdings& shown = node_.roster.replica_on(record.placement.replicas[0], source)->holdings;
+  const Holdings& shown = roster_.replica_on(record.placement.replicas[0], source)->holdings;
   if (shown.breaks != record.breaks.size()) return;
   slot.busy = true;
   node_.environment.runtime.offload(
@@ -311,13 +398,13 @@ void ReplicaSet::remove_if_unneeded(const std::string& source, Slot& slot) {
   const Duration now = node_.environment.runtime.now();
   slot.unneeded_since = slot.unneeded_since.value_or(now);
   const std::vector<NodeName>& replicas = directory_.sources.at(source).placement.replicas;
-  const auto is_open = [&](const NodeName& node) { return node_.roster.is_open(node, source); };
+  const auto is_open = [&](const NodeName& node) { return roster_.is_open(node, source); };
   const auto has_taken_it = [&](const NodeName& node) {
-    return node_.roster.replica_on(node, source)
+    return roster_.replica_on(node, source)
         ->copied_from.contains(node_.environment.transport.self());
   };
   const auto lacks_copies = [&](const NodeName& node) {
-    return node_.roster.replica_on(node, source)->lacks_copies;
+    return roster_.replica_on(node, source)->lacks_copies;
   };
   const bool only_waits =
       slot.offer && slot.offer->names.empty() && now - *slot.unneeded_since < kRemoveAfter;
@@ -340,26 +427,18 @@ void ReplicaSet::remove_if_unneeded(const std::string& source, Slot& slot) {
 }
 
 void ReplicaSet::add_reports(NodeReport& report) {
-  const size_t count = std::ranges::count_if(
-      slots_, [](const auto& slot) { return slot.second.replica || !slot.second.failure.ok(); });
-  // Only a whole report shows that a replica has gone.
-  report.is_partial = std::exchange(reported_, count) == count && count > kFewReplicas &&
-                      ticks_ != all_awake_at_ && ticks_ % kTicksPerWholeReport != 0;
-  std::map<std::string, ReplicaReport>& reports = report.replicas;
-  for (const auto& [source, slot] : slots_) {
+  for (auto* entry : ticked_) {
+    auto& [source, slot] = *entry;
     if (slot.offer && !slot.offer->names.empty()) report.old_copies.insert(source);
-    if (report.is_partial && slot.has_rested) continue;
-    if (slot.replica) {
-      reports[source] = slot.replica->report();
-    } else if (!slot.failure.ok()) {
-      reports[source] = {
-          .state = ReplicaState::failed,
-          .alarms = {
-              {"replica_failed",
-               fmt::format("{} cannot open its copy of {}: {}", node_.environment.transport.self(),
-                           source, message_of(slot.failure)),
-               "Check the disk. The office moves the chain if it has a spare node."}}};
+    if (!slot.replica && slot.failure.ok()) {
+      if (reported_.erase(source) > 0) report.gone.insert(source);
+      continue;
     }
+    reported_.insert(source);
+    ReplicaReport& replica = report.replicas[source];
+    replica = slot.replica ? slot.replica->report()
+                           : failure_report(node_.environment, source, slot.failure);
+    if (slot.replica) plan_rest(slot, replica);
   }
 }
 
@@ -378,7 +457,7 @@ std::map<std::string, std::string> ReplicaSet::failing_reads() const {
   return failing;
 }
 
-std::optional<double> ReplicaSet::disk_days_left() const {
+std::optional<double> ReplicaSet::find_disk_days_left() const {
   for (const auto& [source, slot] : slots_) {
     if (!slot.replica) continue;
     if (const std::optional<double> days = slot.replica->store().stats().disk_days_left)

@@ -1,4 +1,8 @@
 // The replicas on this node: opens and closes them as the placement says, and routes requests.
+//
+// On a node with many replicas, one that is at ease *rests*: it has a tick each second, or every
+// five if its chain is silent. Whatever it must act on wakes it: a change of its record, news of a
+// peer, a request, a gap, or the first file after a silence.
 #pragma once
 
 #include "office/replica/replica.h"
@@ -12,13 +16,15 @@ class ReplicaSet {
     return data_folder + "/chains";
   }
 
-  // `directory` is the node's copy, which outlives this.
+  // `directory` is the node's copy. It and `roster` outlive this.
   ReplicaSet(Replica::Node node, DoorCalls& doors, const OfficeOptions& options,
-             const Directory& directory);
+             const Directory& directory, const Roster& roster);
 
   // Call it as soon as the directory has changed.
   void adopt();
   void tick(bool directory_is_current, bool directory_is_saved);
+  // Call it when the roster has had a report of a peer's copy.
+  void hear_of(const std::string& source);
   void close_gates();
 
   // To the replica on any node.
@@ -27,10 +33,12 @@ class ReplicaSet {
 
   // Null unless this node holds the chain and has opened its store.
   Replica* find(const std::string& source) const;
-  // After each tick. Leaves out the replicas that have rested.
+  // The same, for one that is about to be given work.
+  Replica* wake(const std::string& source);
+  // After each tick. Adds the replicas that took part in it, and those that have gone.
   void add_reports(NodeReport& report);
   std::map<std::string, std::string> failing_reads() const;
-  std::optional<double> disk_days_left() const;
+  std::optional<double> disk_days_left() const { return disk_days_left_; }
   std::vector<Alarm> alarms() const { return strays_.alarms(); }
   void report(Metrics& metrics) const;
 
@@ -48,12 +56,32 @@ class ReplicaSet {
     // the replicas have taken it.
     std::optional<PoolSurvey::Reply> offer;
     std::string adopted;  // the chain's record, encoded
-    bool may_rest = false;
-    bool has_rested = false;  // at the last tick
+    // These are numbers of ticks.
+    uint64_t ticked_at = 0;
+    uint64_t due_at = 0;
+    uint64_t awake_until = 0;
+    bool is_dormant = false;  // it rests, and its chain is silent
+  };
+  // What a tick goes by, beside the chain's record and its peers.
+  struct Conditions {
+    bool directory_is_current = false;
+    bool directory_is_saved = false;
+    std::map<std::string, std::vector<NodeName>> old_copies;
+    std::map<NodeName, std::pair<uint64_t, bool>>
+        nodes;  // the boots of those that are up, and if stuck
+
+    bool operator==(const Conditions&) const = default;
   };
 
   static std::string read_failure(const Slot& slot);
-  bool rests(const std::string& source, const SourceRecord& record, Slot& slot, size_t number);
+  PeerProgress::Message peers_of(const std::string& source) const;
+  void wake(const std::string& source, Slot& slot, uint64_t for_ticks);
+  void tell_of_peers(const std::string& source, Slot& slot);
+  bool rests(const std::string& source, Slot& slot, size_t number);
+  void tend(const std::string& source, const SourceRecord& record, Slot& slot);
+  void tick_replica(const std::string& source, const SourceRecord& record, Replica& replica);
+  void plan_rest(Slot& slot, const ReplicaReport& report);
+  std::optional<double> find_disk_days_left() const;
   void serve();
   void serve_doors(DoorCalls& calls);
   void take_tidings(const NodeName& from, const std::string& message);
@@ -68,13 +96,17 @@ class ReplicaSet {
   Replica::Node node_;
   const OfficeOptions& options_;
   const Directory& directory_;
+  const Roster& roster_;
   StrayRetentions strays_;
   size_t opened_ = 0;
   Calls imports_;  // on a channel of their own, since no read may wait behind a file
   std::map<std::string, Slot> slots_;
-  size_t reported_ = 0;  // of those
+  std::vector<std::pair<const std::string, Slot>*> ticked_;  // at the last tick
+  std::set<std::string> reported_;
+  Conditions conditions_;
+  std::optional<double> disk_days_left_;
+  size_t catch_ups_ = 0;
   uint64_t ticks_ = 0;
-  uint64_t all_awake_at_ = 0;                      // a tick
   std::map<std::string, Duration> failing_since_;  // of reads, by source
 };
 

@@ -19,7 +19,7 @@ void ThirdCopy::tick(Duration now, const ChainReport& own, bool is_passed_over, 
     const ReplicaReport* report = peers_.report_of(peer);
     if (report == nullptr) continue;
     const bool sound =
-        report->state == ReplicaState::open && peers_.roster.silent_for(peer) < kSilenceMax;
+        report->state == ReplicaState::open && peers_.of(peer).silent_for < kSilenceMax;
     current_peers += sound && report->chain.state == ChainState::live ? 1 : 0;
     a_peer_catches_up |= report->is_catching_up;
     exists_ |= report->copies_later;

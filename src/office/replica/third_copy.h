@@ -3,13 +3,14 @@
 // chains, or they are still catching up.
 #pragma once
 
-#include "office/replica/chain_peers.h"
+#include "office/cluster/chain_report.h"
+#include "office/replica/peer_progress.h"
 
 namespace weir::office {
 
 class ThirdCopy {
  public:
-  explicit ThirdCopy(const ChainPeers& peers) : peers_(peers) {}
+  explicit ThirdCopy(const PeerProgress& peers) : peers_(peers) {}
 
   // `own` is what this replica knows of its chain. A busy node has another chain catching up.
   // `is_passed_over` is as Supply::feeds_others.
@@ -21,7 +22,7 @@ class ThirdCopy {
   bool gives_way() const { return gives_way_; }
 
  private:
-  const ChainPeers& peers_;
+  const PeerProgress& peers_;
   std::optional<Duration> since_;
   bool exists_ = false;
   bool gives_way_ = false;

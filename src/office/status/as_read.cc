@@ -20,39 +20,37 @@ void put_first(const GapReport& gap, std::vector<GapReport>& gaps) {
 std::optional<Position> position_as_read(const std::string& source, const Placement& placement,
                                          const Roster& roster) {
   std::vector<Position> open;
-  std::vector<Position> lately_heard;
   std::vector<Position> agreed;
   Position served;
   Position laggards{UINT64_MAX};
+  Position unheard{UINT64_MAX};
   for (const NodeName& node : placement.replicas) {
     // One that this node does not hear may still be the only peer of a reader.
-    if (const ReplicaReport* last = roster.last_replica_on(node, source);
-        last != nullptr && last->state == ReplicaState::open && last->trails) {
+    const ReplicaReport* last = roster.last_replica_on(node, source);
+    if (last != nullptr && last->state == ReplicaState::open && last->trails)
       laggards = std::min(laggards, last->position);
-    }
+    if (!roster.is_up(node))
+      unheard = std::min(unheard, last != nullptr ? last->position : Position{});
     if (!roster.is_open(node, source)) continue;
     const ReplicaReport& report = *roster.replica_on(node, source);
     agreed.push_back(report.agreed);
     served = std::max(served, std::min(report.served, report.position));
     open.push_back(report.position);
-    if (roster.silent_for(node) < kReportLate) lately_heard.push_back(report.position);
   }
-  // The last report of one that has died must not hold the figure back.
-  if (lately_heard.size() >= placement.majority()) open = lately_heard;
   if (open.size() < placement.majority()) {
     if (open.empty() || laggards >= std::ranges::min(open)) return std::nullopt;
     return std::max(served, laggards);
   }
   // An agreement that only one side has noted, since its answer was lost, binds no later read.
   std::ranges::sort(agreed, std::greater());
-  return std::max(
-      {served, agreed[placement.majority() - 1], std::min(laggards, std::ranges::min(open))});
+  return std::max({served, agreed[placement.majority() - 1],
+                   std::min({laggards, unheard, std::ranges::min(open)})});
 }
 
-std::optional<HeldReads> held_reads(const std::vector<const ReplicaReport*>& reports) {
+std::optional<HeldReads> held_reads(const std::vector<const SeenReplica*>& reports) {
   HeldReads held;
-  for (const ReplicaReport* report : reports) {
-    if (report->state != ReplicaState::open) continue;
+  for (const SeenReplica* report : reports) {
+    if (!report->is_open()) continue;
     if (report->earlier_read) held.reader = report;
     if (held.stuck == nullptr || report->position < held.stuck->position) held.stuck = report;
   }
@@ -84,7 +82,7 @@ void show_as_read(const HeldReads& held, Position applied, ChainReport& chain) {
   if (chain.gaps.empty()) return;
   chain.state = std::max(chain.state, ChainState::repairing);
   // Reads wait for the second replica, and not for a third copy.
-  if (held.stuck->copies_later) {
+  if (held.stuck->progress->copies_later) {
     chain.catch_up = chain.catch_up.value_or(CatchUp{.progress = 1});
     return;
   }

@@ -6,23 +6,20 @@
 #pragma once
 
 #include "office/cluster/directory.h"
-#include "office/cluster/roster.h"
+#include "office/status/seen_replica.h"
 
 namespace weir::office {
 
-// A node reports at least every 0.8 s.
-inline constexpr Duration kReportLate = 1200ms;
-
-// What all open replicas have, or what a read has shown if that is more. Empty if too few are open
-// for any read.
+// What all open replicas have, or what a read has shown if that is more. A replica that is not
+// heard may be stuck, so it counts with its last report. Empty if too few are open for any read.
 std::optional<Position> position_as_read(const std::string& source, const Placement& placement,
                                          const Roster& roster);
 
 struct HeldReads {
-  const ReplicaReport* reader = nullptr;  // whose last read ended at an earlier point
-  const ReplicaReport* stuck = nullptr;   // and the one that is still behind it
+  const SeenReplica* reader = nullptr;  // whose last read ended at an earlier point
+  const SeenReplica* stuck = nullptr;   // and the one that is still behind it
 };
-std::optional<HeldReads> held_reads(const std::vector<const ReplicaReport*>& reports);
+std::optional<HeldReads> held_reads(const std::vector<const SeenReplica*>& reports);
 
 // Gives `chain` the figures of that read, and a gap for what the reader has beyond `applied`.
 void show_as_read(const HeldReads& held, Position applied, ChainReport& chain);

@@ -68,6 +68,25 @@ class Survival {
   std::map<std::pair<Nodes, size_t>, std::string> chains_;
 };
 
+// Another replica has all that one shows. It may lack what waits behind a gap, or has yet to reach
+// it.
+std::string harm_of_a_lost_disk(const Directory& directory, const Roster& roster) {
+  for (const auto& [node, record] : directory.nodes) {
+    const NodeReport* report = roster.report_of(node);
+    if (report == nullptr || report->undelivered.empty()) continue;
+    return fmt::format("{} alone has data of {}", node, fmt::join(report->undelivered, ", "));
+  }
+  for (const auto& [source, record] : directory.sources) {
+    const Nodes& replicas = record.placement.replicas;
+    const auto has_all = [&, &source = source](const NodeName& node) {
+      return roster.is_open(node, source) && !roster.replica_on(node, source)->lacks_copies;
+    };
+    if (replicas.size() < kReplicasPerChain || !std::ranges::all_of(replicas, has_all))
+      return fmt::format("not all three copies of {} are whole", source);
+  }
+  return "";
+}
+
 }  // namespace
 
 std::vector<PossibleLoss> survey_losses(const Directory& directory, const Roster& roster) {
@@ -76,6 +95,7 @@ std::vector<PossibleLoss> survey_losses(const Directory& directory, const Roster
   for (const size_t count : {1, 2}) losses.push_back({"", count, survival.harm_without_any(count)});
   for (const auto& [zone, nodes] : named_zones(directory))
     losses.push_back({zone, nodes.size(), survival.harm_without(nodes)});
+  losses.push_back({"", 1, harm_of_a_lost_disk(directory, roster), true});
   return losses;
 }
 

@@ -13,10 +13,11 @@ class Roster;
 struct PossibleLoss {
   std::string zone;  // empty for any nodes
   size_t nodes = 0;
-  std::string harm;  // empty if the office would survive it
+  std::string harm;           // empty if the office would survive it
+  bool is_of_a_disk = false;  // the node comes back empty, and the harm is data that only it had
 };
 
-// Any one node, any two, and then each zone that has been named.
+// Any one node, any two, each zone that has been named, and then any one disk.
 std::vector<PossibleLoss> survey_losses(const Directory& directory, const Roster& roster);
 
 }  // namespace weir::office

@@ -6,151 +6,14 @@
 #include "office/cluster/disk_room.h"
 #include "office/cluster/quorum.h"
 #include "office/intake/intake.h"
-#include "office/status/as_read.h"
 #include "office/status/damage_alarm.h"
+#include "office/status/merged_replicas.h"
 
 namespace weir::office {
 namespace {
 
 // So that a node's own start, or another's restart, raises no alarm.
 constexpr Duration kAlarmAfter = 5s;
-// Replicas differ by less than this whenever a file is lost.
-constexpr Duration kLastingGap = 5s;
-// Their lags differ by less than this while all take the same files.
-constexpr Duration kLastingLag = 2s;
-
-// Open replicas first, then the one that knows most.
-auto standing_of(const ReplicaReport* report) {
-  return std::tuple(report->state == ReplicaState::open, report->position, !report->copies_later,
-                    report->chain.silent_for.has_value());
-}
-
-// A replica that has just been woken calls the chain live by a clock that stood still, until it
-// hears a peer. So it takes a second one that has not long heard nothing, and none whose reckoning
-// of the plant's time is ahead by more than a report can be old.
-bool has_overslept(const ReplicaReport& report, const std::vector<const ReplicaReport*>& reports) {
-  if (report.state != ReplicaState::open || report.chain.state != ChainState::live) return false;
-  const auto hears_nothing = [](const ReplicaReport* peer) {
-    return peer->state == ReplicaState::open && peer->hears_nothing;
-  };
-  const size_t deaf = std::ranges::count_if(reports, hears_nothing);
-  if (deaf > 0 && deaf + 1 == reports.size()) return true;
-  const std::optional<PlantClock>& own = report.chain.plant_clock;
-  if (!own) return false;
-  return std::ranges::any_of(reports, [&](const ReplicaReport* peer) {
-    const std::optional<PlantClock>& theirs = peer->chain.plant_clock;
-    return peer->state == ReplicaState::open && theirs && theirs->session == own->session &&
-           theirs->suspended.length == own->suspended.length &&
-           theirs->log_time - own->log_time > Roster::kDownAfter + kLagTolerance;
-  });
-}
-
-// The ages of the reports that are late.
-using Lateness = std::map<const ReplicaReport*, Duration>;
-
-// Nothing shows that a replica has had a file since its last report.
-std::optional<Duration> lag_by_now(const ReplicaReport& report, const Lateness& lateness) {
-  const auto late = lateness.find(&report);
-  if (!report.chain.lag || late == lateness.end()) return report.chain.lag;
-  return *report.chain.lag + late->second;
-}
-
-// Only a replica that the door feeds raises this alarm, and the figures may be the third one's.
-void add_too_slow_alarm(const ChainReport& replica, ChainReport& chain) {
-  const auto is_it = [](const ChainAlarm& one) { return one.alarm.code == "office_too_slow"; };
-  if (chain.catch_up && std::ranges::none_of(chain.alarms, is_it))
-    std::ranges::copy_if(replica.alarms, std::back_inserter(chain.alarms), is_it);
-}
-
-// A replica that has just restarted has the data, but not yet the figures.
-ChainReport merge(const std::vector<const ReplicaReport*>& reports, const ReplicaReport& best,
-                  const Lateness& lateness) {
-  ChainReport chain = best.chain;
-  chain.lag = lag_by_now(best, lateness);
-  chain.successor = successor_among(reports);
-  for (const ReplicaReport* report : reports) {
-    const bool no_further =
-        report->state == ReplicaState::open && report->position <= best.position;
-    const bool alike = no_further && report->chain.state == chain.state;
-    if (no_further) {
-      chain.complete_through_ns =
-          std::max(chain.complete_through_ns, report->chain.complete_through_ns);
-    }
-    if (report->chain.state == ChainState::forked && chain.state != ChainState::forked) {
-      chain.state = ChainState::forked;
-      chain.alarms = report->chain.alarms;
-    }
-    const std::optional<Duration> lag = lag_by_now(*report, lateness);
-    if (alike && lag &&
-        (!chain.lag ||
-         std::pair(report->chain.lag_basis, lag) < std::pair(chain.lag_basis, chain.lag))) {
-      chain.lag = lag;
-      chain.lag_basis = report->chain.lag_basis;
-      chain.clock_offset = report->chain.clock_offset;
-    }
-    if (report->chain.link.files > chain.link.files) {
-      chain.link = report->chain.link;
-      chain.diodes = report->chain.diodes;
-    }
-    chain.newest = std::max(chain.newest, report->chain.newest);
-  }
-  for (const ReplicaReport* report : reports) {
-    add_too_slow_alarm(report->chain, chain);
-    for (const Alarm& alarm : report->alarms) {
-      if (std::ranges::count(chain.alarms, alarm, &ChainAlarm::alarm) == 0) {
-        chain.alarms.push_back({alarm});
-      }
-    }
-  }
-  return chain;
-}
-
-// Of replicas at one position, the one that has listened longest has seen a gap become overdue.
-// But one replica is no majority, so the chain is halted if the others are.
-const ReplicaReport& best_of(const std::vector<const ReplicaReport*>& reports, size_t majority) {
-  const auto is_halted = [](const ReplicaReport* report) {
-    return report->chain.state == ChainState::halted;
-  };
-  const bool halted = reports.size() - std::ranges::count_if(reports, is_halted) < majority;
-  return **std::ranges::max_element(reports, {}, [&](const ReplicaReport* report) {
-    return std::tuple(halted && is_halted(report), standing_of(report), report->chain.link.files);
-  });
-}
-
-// Queries get only what a majority has. This is the last replica of the furthest majority, if it
-// has been left behind by `best`, for whatever reason.
-const ReplicaReport* left_behind(std::vector<const ReplicaReport*> reports, size_t majority,
-                                 const ReplicaReport& best) {
-  std::erase_if(reports, [](const auto* report) { return report->state != ReplicaState::open; });
-  if (reports.size() < majority) return nullptr;
-  std::ranges::sort(reports, std::greater(), [](const ReplicaReport* report) {
-    return std::pair(report->position, -report->chain.lag.value_or(Duration::max()));
-  });
-  const ReplicaReport* last = reports[majority - 1];
-  if (last->position >= best.position) return nullptr;
-  const bool lasts = last->chain.lag && best.chain.lag
-                         ? *last->chain.lag - *best.chain.lag >= kLastingLag
-                         : last->chain.state > ChainState::repairing && !last->chain.alarms.empty();
-  return lasts ? last : nullptr;
-}
-
-// A read needs a majority. So while the last of the quickest majority is catching up, the chain is.
-const ReplicaReport& deciding_of(std::vector<const ReplicaReport*> reports, size_t majority) {
-  const ReplicaReport& best = best_of(reports, majority);
-  std::erase_if(reports, [](const ReplicaReport* report) {
-    return report->state != ReplicaState::open || report->chain.state > ChainState::repairing;
-  });
-  if (best.chain.state > ChainState::repairing || reports.size() < majority) return best;
-  std::ranges::sort(reports, {}, [](const ReplicaReport* report) {
-    const std::optional<CatchUp>& catch_up = report->chain.catch_up;
-    return std::pair(catch_up ? catch_up->left.value_or(Duration::max()) : Duration::min(),
-                     report->copies_later);
-  });
-  const ReplicaReport& last = *reports[majority - 1];
-  // A back-fill may put gigabytes into a moment of plant time.
-  const CatchUp lack = last.chain.catch_up.value_or(CatchUp{});
-  return lack.missing >= kLastingGap || lack.office_is_slower ? last : best;
-}
 
 std::vector<NodeName> down_among(const std::vector<NodeName>& nodes, const Roster& roster) {
   std::vector<NodeName> down;
@@ -172,12 +35,13 @@ void allow_for_silence(const Placement& placement, const Roster& roster, ChainVi
   if (nodes.empty()) return;
   std::ranges::sort(nodes, {}, [&](const NodeName& node) { return roster.silent_for(node); });
   const NodeName& last = nodes[placement.majority() - 1];
-  const Duration silence = roster.silent_for(last);
   const ReplicaReport* report = roster.last_replica_on(last, chain.source);
-  if (silence < kReportLate || report == nullptr) return;
+  if (roster.silent_for(last) < kReportLate || report == nullptr) return;
   chain.applied = std::min(chain.applied, report->position);
-  if (chain.report.lag)
-    chain.report.lag = std::max(*chain.report.lag, report->chain.lag.value_or(0s) + silence);
+  if (!chain.report.lag) return;
+  chain.report.lag =
+      std::max(*chain.report.lag,
+               SeenReplica(last, *report, roster).chain.lag.value_or(roster.age_of(last)));
 }
 
 // A real diode delivers to one host, and is as silent as that host is.
@@ -238,8 +102,7 @@ ChainView chain_view(const std::string& source, const SourceRecord& record,
                   .placement_version = record.placement.version,
                   .breaks = record.breaks,
                   .keys = record.keys};
-  std::vector<const ReplicaReport*> reports;
-  Lateness lateness;
+  std::vector<SeenReplica> seen;
   for (const NodeName& node : record.placement.holders()) {
     ReplicaView& replica = chain.replicas.emplace_back(ReplicaView{node, nodes.at(node).http});
     replica.joining = !record.placement.is_replica(node);
@@ -248,26 +111,14 @@ ChainView chain_view(const std::string& source, const SourceRecord& record,
       replica.position = report->position;
       replica.copies_later = report->copies_later;
       replica.copy = copy_progress(*report, source, record.placement, roster);
-      if (roster.silent_for(node) >= kReportLate) lateness[report] = roster.silent_for(node);
-      if (!roster.is_stuck_in_fork(node, source, record.rulings)) reports.push_back(report);
+      if (!roster.is_stuck_in_fork(node, source, record.rulings))
+        seen.emplace_back(node, *report, roster);
     }
   }
-  std::erase_if(reports, [all = reports](const auto* one) { return has_overslept(*one, all); });
-  if (reports.empty()) {
-    chain.report.lag_unknown = "no replica is up";
-  } else {
-    const size_t majority = record.placement.majority();
-    const ReplicaReport& deciding = deciding_of(reports, majority);
-    const std::optional<HeldReads> held = held_reads(reports);
-    const ReplicaReport* behind = held ? nullptr : left_behind(reports, majority, deciding);
-    const ReplicaReport& best = behind != nullptr ? *behind : deciding;
-    chain.applied = position_as_read(source, record.placement, roster).value_or(best.position);
-    chain.lineage = best.lineage;
-    chain.cold_bytes = best.cold_bytes;
-    chain.stored_bytes = best.stored_bytes;
-    chain.report = merge(reports, best, lateness);
-    if (held) show_as_read(*held, chain.applied, chain.report);
+  if (merge_replicas(seen, record.placement, roster, chain)) {
     allow_for_silence(record.placement, roster, chain);
+  } else {
+    chain.report.lag_unknown = "no replica is up";
   }
   if (is_in_force(record.retirement, name_of(chain.report.state), chain.applied,
                   chain.report.newest)) {
@@ -330,15 +181,14 @@ bool has_handed_over(const NodeReport& report) {
          std::ranges::count(report.alarms, kDrainWaits, &Alarm::code) == 0;
 }
 
-void add_node(const NodeName& name, const NodeRecord& record, size_t chains,
-              const Directory& directory, const Roster& roster, Overview& overview) {
+void add_node(const NodeName& name, const NodeRecord& record, const Directory& directory,
+              const Roster& roster, Overview& overview) {
   const NodeReport* report = roster.report_of(name);
   const bool retired = directory.is_retired(name);
   if (retired && report == nullptr) return;
-  NodeView& node = overview.nodes.emplace_back(NodeView{name, record.http, "active", chains});
+  NodeView& node = overview.nodes.emplace_back(NodeView{name, record.http, "active"});
   node.zone = record.zone;
-  if (record.draining)
-    node.state = retired && has_handed_over(*report) ? "drained" : "draining";
+  if (record.draining) node.state = retired && has_handed_over(*report) ? "drained" : "draining";
   node.is_awaited = report == nullptr && roster.silent_for(name) < Roster::kDownAfter;
   if (report != nullptr) {
     node.report = {report->version,       report->votes, report->disk,  report->disk_days_left,
@@ -358,71 +208,6 @@ void add_node(const NodeName& name, const NodeRecord& record, size_t chains,
   }
 }
 
-void report_chain(const ChainView& chain, Metrics& metrics) {
-  const Metrics::Labels labels{{"source", chain.source}};
-  const ChainReport& report = chain.report;
-  const auto gauge = [&](const char* name, const char* help, auto value) {
-    metrics.gauge(name, help, static_cast<double>(value), labels);
-  };
-  for (const ChainState state : {ChainState::live, ChainState::repairing, ChainState::silent,
-                                 ChainState::halted, ChainState::forked, ChainState::retired}) {
-    metrics.gauge("weir_chain_state", "1 for the state that the chain is in.",
-                  state == report.state ? 1 : 0,
-                  {{"source", chain.source}, {"state", std::string(name_of(state))}});
-  }
-  if (report.lag) {
-    gauge("weir_chain_lag_seconds", "How far behind; absent if unknown.", to_seconds(*report.lag));
-    gauge("weir_chain_lag_unconfirmed", "1 if the wall clocks do not confirm it: it may be more.",
-          report.lag_basis == LagBasis::least_delay);
-  }
-  if (report.clock_offset) {
-    gauge("weir_chain_clock_offset_seconds", "The office's wall clock less the plant's.",
-          to_seconds(*report.clock_offset));
-  }
-  gauge("weir_chain_applied", "The position that queries see.", chain.applied.value);
-  gauge("weir_chain_newest", "The highest position announced.", report.newest.value);
-  gauge("weir_chain_gaps", "Gaps, up to 32.", report.gaps.size());
-  gauge("weir_chain_missing_seconds", "Plant time in gaps.",
-        to_seconds(report.catch_up.value_or(CatchUp{}).missing));
-  if (const CatchUp catch_up = report.catch_up.value_or(CatchUp{.left = 0s}); catch_up.left) {
-    gauge("weir_chain_catch_up_left_seconds", "Until it is current; absent if unknown.",
-          to_seconds(*catch_up.left));
-    gauge("weir_chain_office_is_slower", "1 while the office, not the link, limits a catch-up.",
-          catch_up.office_is_slower);
-  }
-  gauge("weir_chain_copies_following", "Replicas that are behind as a third copy.",
-        std::ranges::count(chain.replicas, true, &ReplicaView::copies_later));
-  for (const ReplicaView& replica : chain.replicas) {
-    if (!replica.copy) continue;
-    metrics.gauge("weir_chain_copy_left_bytes", "What a new replica has yet to copy.",
-                  static_cast<double>(replica.copy->total_bytes - replica.copy->copied_bytes),
-                  {{"source", chain.source}, {"node", replica.node}});
-  }
-  gauge("weir_chain_loss_ratio", "The share of recent files lost.", report.link.loss);
-  gauge("weir_chain_link_bytes_per_second", "What arrives.", report.link.bytes_per_second);
-  gauge("weir_chain_open_replicas", "Replicas that answer reads.",
-        std::ranges::count(chain.replicas, ReplicaState::open, &ReplicaView::state));
-  metrics.counter("weir_chain_files_lost_total", "Files that never arrived.",
-                  static_cast<double>(report.link.files_lost), labels);
-  for (size_t link = 0; link < report.diodes.size(); ++link) {
-    const DiodeReport& diode = report.diodes[link];
-    const Metrics::Labels own{{"source", chain.source}, {"diode", std::to_string(link + 1)}};
-    metrics.gauge("weir_diode_silent", "1 while nothing comes by it.", diode.silent, own);
-    metrics.gauge("weir_diode_loss_ratio", "The share of recent files lost.", diode.link.loss, own);
-    metrics.gauge("weir_diode_bytes_per_second", "What arrives.", diode.link.bytes_per_second, own);
-    if (!diode.lag) continue;
-    metrics.gauge("weir_diode_lag_seconds", "The age of its newest file.", to_seconds(*diode.lag),
-                  own);
-  }
-  if (report.budget)
-    gauge("weir_chain_loss_budget_ratio", "The loss planned for.", report.budget->loss);
-  if (report.plant) {
-    gauge("weir_chain_plant_nodes_down", "As the plant says.", report.plant->nodes_down.size());
-    gauge("weir_chain_plant_disk_free_bytes", "As the plant says.", report.plant->disk_free_bytes);
-    gauge("weir_chain_plant_unsent_bytes", "As the plant says.", report.plant->unsent_bytes);
-  }
-}
-
 }  // namespace
 
 bool comes_by_the_link(const Alarm& alarm) {
@@ -432,16 +217,10 @@ bool comes_by_the_link(const Alarm& alarm) {
          std::ranges::count(kCodes, alarm.code) > 0;
 }
 
-Overview survey(const Directory& directory, const std::map<NodeName, NodeRecord>& nodes,
-                const Roster& roster, std::string_view only_source) {
+Overview survey_nodes(const Directory& directory, const std::map<NodeName, NodeRecord>& nodes,
+                      const Roster& roster) {
   Overview overview{.directory_version = directory.version};
-  std::unordered_map<std::string_view, size_t> chains_on;
-  for (const auto& [source, record] : directory.sources) {
-    for (const NodeName& node : record.placement.replicas) ++chains_on[node];
-  }
-  for (const auto& [name, record] : nodes) {
-    add_node(name, record, chains_on[name], directory, roster, overview);
-  }
+  for (const auto& [name, record] : nodes) add_node(name, record, directory, roster, overview);
   if (const AuditEvent* amendment = directory.amendment_not_backed_up()) {
     overview.alarms.push_back(
         {"amendments_not_backed_up",
@@ -449,53 +228,39 @@ Overview survey(const Directory& directory, const std::map<NodeName, NodeRecord>
          "Run `weir backup`. No plant could send them again, so after a restore the bills would "
          "be as they were before them."});
   }
-  std::vector<NodeName> down;
-  for (const NodeView& node : overview.nodes) {
-    if (node.down_alarm) down.push_back(node.name);
+  return overview;
+}
+
+ChainView survey_chain(const std::string& source, const Directory& directory,
+                       const std::map<NodeName, NodeRecord>& nodes, const Roster& roster) {
+  const SourceRecord& record = directory.sources.at(source);
+  ChainView chain = chain_view(source, record, nodes, roster);
+  if (chain.report.state >= ChainState::silent)
+    suspect_down_nodes(down_among(directory.members(), roster), chain.report);
+  if (std::optional<Alarm> alarm = no_room_alarm(source, directory, roster)) {
+    chain.report.alarms.push_back({*std::move(alarm)});
   }
-  for (const auto& [source, record] : directory.sources) {
-    if (!only_source.empty() && source != only_source) continue;
-    ChainView& chain = overview.chains.emplace_back(chain_view(source, record, nodes, roster));
-    suspect_down_nodes(down, chain.report);
-    if (std::optional<Alarm> alarm = no_room_alarm(source, directory, roster)) {
-      chain.report.alarms.push_back({*std::move(alarm)});
-    }
-    const Status enough = record.awaited ? check_settled(0, directory, roster) : ok();
-    if (enough.ok()) continue;
+  if (const Status enough = record.awaited ? check_settled(0, directory, roster) : ok();
+      !enough.ok()) {
     chain.report.alarms.push_back(
         {{"enrolment_waiting",
           fmt::format("{} takes no files yet, since {}", source, message_of(enough)),
           "The plant's repeats bring its files once that is done."}});
   }
+  return chain;
+}
+
+Overview survey(const Directory& directory, const std::map<NodeName, NodeRecord>& nodes,
+                const Roster& roster, std::string_view only_source) {
+  Overview overview = survey_nodes(directory, nodes, roster);
+  std::unordered_map<std::string_view, size_t> chains_on;
+  for (const auto& [source, record] : directory.sources) {
+    for (const NodeName& node : record.placement.replicas) ++chains_on[node];
+    if (only_source.empty() || source == only_source)
+      overview.chains.push_back(survey_chain(source, directory, nodes, roster));
+  }
+  for (NodeView& node : overview.nodes) node.chains = chains_on[node.name];
   return overview;
-}
-
-void report(const Overview& overview, Metrics& metrics) {
-  for (const ChainView& chain : overview.chains) report_chain(chain, metrics);
-  for (const NodeView& node : overview.nodes) {
-    metrics.gauge("weir_office_node_up", "Whether this node hears that one.", node.report ? 1 : 0,
-                  {{"node", node.name}});
-    if (node.name != overview.node || !node.report) continue;
-    metrics.gauge("weir_office_landing_files", "Files that wait in the landing folder.",
-                  static_cast<double>(node.report->landing_files));
-  }
-}
-
-void LagHistory::observe(const Overview& overview, Duration now) {
-  const bool next_step = !step_began_ || now - *step_began_ >= kStep;
-  if (next_step) step_began_ = now - (now - step_began_.value_or(now)) % kStep;
-  for (const ChainView& chain : overview.chains) {
-    // A node that has just started has yet to hear how the chain stands.
-    if (!steps_.contains(chain.source) && !chain.report.alarms.empty() &&
-        chain.report.alarms.front().alarm.code == kNotYetHeard) {
-      continue;
-    }
-    std::deque<Step>& steps = steps_[chain.source];
-    if (next_step || steps.empty()) steps.emplace_back();
-    if (steps.size() > kStepsMax) steps.pop_front();
-    steps.back().lag = std::max(steps.back().lag, chain.report.lag);
-    steps.back().state = std::max(steps.back().state, chain.report.state);
-  }
 }
 
 }  // namespace weir::office

@@ -1,9 +1,8 @@
 // The whole office as one node sees it, put together from all nodes' reports.
 #pragma once
 
-#include <deque>
-
 #include "base/metrics.h"
+#include "office/cluster/chain_report.h"
 #include "office/cluster/directory.h"
 #include "office/cluster/roster.h"
 #include "office/status/copy_progress.h"
@@ -78,26 +77,12 @@ struct Overview {
 Overview survey(const Directory& directory, const std::map<NodeName, NodeRecord>& nodes,
                 const Roster& roster, std::string_view only_source = {});
 
+// The two parts of that. The first does not count each node's chains.
+Overview survey_nodes(const Directory& directory, const std::map<NodeName, NodeRecord>& nodes,
+                      const Roster& roster);
+ChainView survey_chain(const std::string& source, const Directory& directory,
+                       const std::map<NodeName, NodeRecord>& nodes, const Roster& roster);
+
 void report(const Overview& overview, Metrics& metrics);
-
-// Each chain's worst lag and state, step by step.
-class LagHistory {
- public:
-  static constexpr Duration kStep = 5s;
-  static constexpr size_t kStepsMax = 720;
-
-  struct Step {
-    std::optional<Duration> lag;
-    ChainState state = ChainState::live;
-  };
-  using Steps = std::map<std::string, std::deque<Step>>;
-
-  void observe(const Overview& overview, Duration now);
-  const Steps& steps() const { return steps_; }
-
- private:
-  Steps steps_;
-  std::optional<Duration> step_began_;
-};
 
 }  // namespace weir::office

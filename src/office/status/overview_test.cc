@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -78,10 +76,28 @@ double lag_of_a_dead_link_s(Duration delay_between_nodes) {
   return to_seconds(chain.lag.value());
 }
 
-TEST(Overview, KnownBugReportsThatArriveLateUnderstateTheLag) {
-  ASSERT_NEAR(lag_of_a_dead_link_s(1ms), 5, 1);
-  const double lag_s = lag_of_a_dead_link_s(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(lag_s, 4), "lag_s");
+TEST(Overview, ReportsThatArriveLateDoNotUnderstateTheLag) {
+  EXPECT_NEAR(lag_of_a_dead_link_s(1ms), 5, 0.3);
+  EXPECT_NEAR(lag_of_a_dead_link_s(2s), 5, 0.3);
+}
+
+// The request has waited in its socket, and is served before any tick or report.
+TEST(Overview, NorDoesANodeThatHasJustWoken) {
+  for (const bool is_replica : {true, false}) {
+    World world({});
+    world.run_for(6s);
+    std::vector<NodeName> nodes = world.up();
+    std::erase_if(nodes, [&](const NodeName& node) {
+      return (std::ranges::count(world.replicas(), node) > 0) != is_replica;
+    });
+    world.link().loss = 1;
+    world.machine(nodes.front()).pause_for(12s);
+    for (Duration dead_for = 0s; dead_for < 14s; dead_for += 50ms, world.run_for(50ms)) {
+      if (dead_for < 11s) continue;
+      EXPECT_GE(world.office(nodes.front()).overview().chains.at(0).report.lag, dead_for - 300ms)
+          << is_replica;
+    }
+  }
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 
 namespace weir::office {
 
-Rollout survey_rollout(const Directory& directory, const Roster& roster) {
+Rollout survey_rollout(const Directory& directory, const Roster& roster, Rollout::Depth depth) {
   Rollout rollout;
   for (const NodeName& node : directory.members()) {
     std::optional<Rollout::Release>& release = rollout.nodes[node];
@@ -17,6 +17,7 @@ Rollout survey_rollout(const Directory& directory, const Roster& roster) {
       rollout.not_ready.push_back(fmt::format("{} has yet to hear {}", node, other));
     }
   }
+  if (depth == Rollout::Depth::releases) return rollout;
   for (const auto& [source, record] : directory.sources) {
     if (record.placement.replicas.size() < std::min<size_t>(rollout.nodes.size(), 3)) {
       rollout.not_ready.push_back(source + " has yet to get all its replicas");

@@ -6,6 +6,6 @@
 
 namespace weir::office {
 
-Rollout survey_rollout(const Directory& directory, const Roster& roster);
+Rollout survey_rollout(const Directory& directory, const Roster& roster, Rollout::Depth depth);
 
 }  // namespace weir::office

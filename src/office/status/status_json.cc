@@ -221,6 +221,7 @@ object node_json(const NodeView& node) {
 object possible_loss_json(const PossibleLoss& loss) {
   return {{"zone", text_or_null(loss.zone)},
           {"nodes", loss.nodes},
+          {"disk", loss.is_of_a_disk},
           {"survived", loss.harm.empty()},
           {"harm", text_or_null(loss.harm)}};
 }

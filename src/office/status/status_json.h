@@ -3,7 +3,7 @@
 
 #include <boost/json/value.hpp>
 
-#include "office/status/overview.h"
+#include "office/status/chain_watch.h"
 
 namespace weir::office {
 

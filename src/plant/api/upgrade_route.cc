@@ -33,7 +33,7 @@ Rollout survey_rollout(const NodeName& self, const Plant& plant) {
 
 void mount_upgrade_route(Host& host, Plant& plant) {
   mount_upgrade_routes(
-      host, [&] { return survey_rollout(host.name(), plant); },
+      host, [&](Rollout::Depth) { return survey_rollout(host.name(), plant); },
       [&](const std::string& actor, uint64_t level) {
         // The level only rises, so it undoes nothing if it comes late.
         Runtime& runtime = host.environment().runtime;
