@@ -74,9 +74,8 @@ def test_shipped_rules_do_what_they_say():
 
 def test_every_alarm_has_a_runbook_entry():
     sources = [path for path in (ROOT / "src").rglob("*.cc") if "_test" not in path.name]
-    sources = [path for path in sources if path.parent.name != "sim"]  # which raises none
     made = r"(?:Alarm\{|alarms\.push_back\(\s*\{+|_alarm\(|return \{[\s{]*)"
-    made += r'\s*"([a-z_]+)",\s*(?:fmt|"|message|hearing)'
+    made += r'\s*"([a-z_]+)",\s*(?:fmt|"(?!\w+"\})|message|hearing)'  # not a pair of words
     codes = {code for path in sources for code in re.findall(made, path.read_text())}
     codes |= set(
         re.findall(
