@@ -94,7 +94,7 @@ const Target kRewriter("postgresql_rewriter", queries, [](std::string_view input
     text +=
         (byte & 0x80) == 0 ? std::string_view(&byte, 1) : kPhrases[(byte & 0x7f) % kPhrases.size()];
   }
-  static const PostgresqlSettings kSettings = pg::Variables("user").all();
+  static const PostgresqlSettings kSettings = pg::Variables("user", 1).all();
   const std::array<Parameter, 2> parameters{{{"[\"1.5\"]", SqlType::unknown, SqlType::numeric}}};
   pg::translate(text, parameters, kSettings);
 });
