@@ -62,6 +62,14 @@ def carries_load_through_a_stall(cluster, start_load):
     load.check(cluster)
 
 
+def carries_load_with_no_alarm(cluster, start_load):
+    plant = cluster.substations[0]
+    load = start_load(plant, rate=20_000, duration="4s")
+    load.wait()
+    load.check(cluster)
+    assert all("outbox_unwritable" not in str(node.status()["alarms"]) for node in plant.nodes)
+
+
 def sends_nothing(plant):
     wait_until(lambda: "outbox_unwritable" in str(plant.leader().status()["alarms"]), "alarm")
     assert all(node.metrics()["weir_sender_files_total"] == 0 for node in plant.nodes)
@@ -272,6 +280,34 @@ def test_ftp_carries_files(start_cluster, start_load, tmp_path):
     with ftp_server(plant, tmp_path, port):
         point_at(plant, outbox=f"ftp://127.0.0.1:{port}/outbox")
         carries_load_through_a_stall(cluster, start_load)
+
+
+@pytest.mark.skipif(not VSFTPD.exists(), reason="needs vsftpd")
+@pytest.mark.parametrize(
+    "rule",
+    ["cmds_denied=RNFR", "deny_file=.*", "anon_other_write_enable=NO"],
+    ids=["no renames", "no hidden names", "only uploads"],
+)
+def test_ftp_carries_files_under_their_own_names(start_cluster, start_load, tmp_path, rule):
+    cluster = start_cluster(settings=SMALL)
+    plant, port = cluster.substations[0], free_port()
+    with ftp_server(plant, tmp_path, port, rule + "\n"):
+        point_at(plant, outbox=f"ftp://127.0.0.1:{port}/outbox")
+        carries_load_with_no_alarm(cluster, start_load)
+
+
+@pytest.mark.skipif(not SSHD.exists(), reason="needs openssh-server")
+@pytest.mark.parametrize("denied", ["rename", "rename,remove"])
+def test_sftp_carries_files_under_their_own_names(start_cluster, start_load, tmp_path, denied):
+    cluster = start_cluster(settings=SMALL)
+    ssh_key(tmp_path / "user")
+    plant, port = cluster.substations[0], free_port()
+    known_hosts = tmp_path / "known_hosts"
+    known_hosts.write_text(f"[127.0.0.1]:{port} {ssh_key(tmp_path / 'host')}")
+    url = f"sftp://{getpass.getuser()}@127.0.0.1:{port}{plant.nodes[0].folder}/outbox"
+    with sftp_server(tmp_path, port, f"ForceCommand internal-sftp -P {denied}\n"):
+        point_at(plant, outbox=url, known_hosts=known_hosts, ssh_key_file=tmp_path / "user")
+        carries_load_with_no_alarm(cluster, start_load)
 
 
 @pytest.mark.skipif(not VSFTPD.exists(), reason="needs vsftpd")

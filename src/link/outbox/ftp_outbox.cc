@@ -8,6 +8,7 @@
 #include <array>
 
 #include "base/time.h"
+#include "link/outbox/server_outbox.h"
 #include "link/outbox/url_outbox.h"
 #include "net/curl_upload.h"
 
@@ -68,27 +69,10 @@ Commands commands_of(const std::vector<std::string>& commands) {
 }
 
 // One connection at a time.
-class FtpOutbox final : public Outbox {
+class FtpOutbox final : public ServerOutbox {
  public:
   FtpOutbox(UrlOutboxOptions options, std::string user)
-      : options_(std::move(options)),
-        user_(std::move(user)),
-        staged_(fmt::format(".{}.part", options_.node)) {}
-
-  Status prepare() override {
-    // Some servers let no file be overwritten. The star lets the command fail.
-    const Commands clear = commands_of({"*DELE " + staged_});
-    if (in_doubt_) {
-      curl_easy_setopt(curl_.get(), CURLOPT_PREQUOTE, clear.get());
-    }
-    return upload({}, {"DELE " + staged_});
-  }
-
-  Status put(const std::string& name, const std::vector<SharedBytes>& pieces) override {
-    WEIR_TRY(upload(pieces, {"RNFR " + staged_, "RNTO " + name}));
-    may_wait_.push_back(name);
-    return ok();
-  }
+      : ServerOutbox(options.node), options_(std::move(options)), user_(std::move(user)) {}
 
   Result<std::vector<std::string>> waiting() override {
     std::string listing;
@@ -140,15 +124,24 @@ class FtpOutbox final : public Outbox {
     return reply_.starts_with("213");
   }
 
-  Status upload(const std::vector<SharedBytes>& pieces, const std::vector<std::string>& then) {
+  Status upload(const std::string& first_name, const std::string& name,
+                const std::vector<SharedBytes>& pieces) override {
+    // Some servers let no file be overwritten. The star lets the command fail.
+    const Commands clear = commands_of({"*DELE " + first_name});
+    if (in_doubt_ && first_name == staged()) {
+      curl_easy_setopt(curl_.get(), CURLOPT_PREQUOTE, clear.get());
+    }
+    std::vector<std::string> then;
+    if (name != first_name) then = {"RNFR " + first_name, "RNTO " + name};
     CurlUpload upload(curl_.get(), pieces);
     curl_socket_t data_socket = CURL_SOCKET_BAD;
     upload.before_end = [&] { await_session_ticket(data_socket); };
     curl_easy_setopt(curl_.get(), CURLOPT_SOCKOPTFUNCTION, note_socket);
     curl_easy_setopt(curl_.get(), CURLOPT_SOCKOPTDATA, &data_socket);
     curl_easy_setopt(curl_.get(), CURLOPT_UPLOAD_BUFFERSIZE, 2L << 20);
-    Status outcome = perform(staged_, then);
+    Status outcome = perform(first_name, then);
     in_doubt_ = !outcome.ok();
+    if (outcome.ok() && name.ends_with(kDiodeFileSuffix)) may_wait_.push_back(name);
     return outcome;
   }
 
@@ -231,6 +224,8 @@ class FtpOutbox final : public Outbox {
     curl_easy_setopt(curl, CURLOPT_MAXLIFETIME_CONN, kSessionLifeS);
     curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, reason.data());
     const CURLcode outcome = transfer_preferring_tls_1_2();
+    long code = 0;
+    curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &code);
     curl_easy_reset(curl);  // forgets this call's pointers, and keeps the connection
 
     if (outcome == CURLE_OK) return ok();
@@ -243,6 +238,9 @@ class FtpOutbox final : public Outbox {
     if (outcome == CURLE_REMOTE_FILE_NOT_FOUND || outcome == CURLE_FTP_COULDNT_RETR_FILE) {
       return not_found("{}: {}", options_.url, why);
     }
+    if ((outcome == CURLE_UPLOAD_FAILED || outcome == CURLE_QUOTE_ERROR) && code >= 500) {
+      return forbidden("{}: {}", options_.url, why);
+    }
     needs_tls_1_3_ = false;
     tickets_missed_ = 0;
     return unavailable("{}: {}", options_.url, why);
@@ -250,7 +248,6 @@ class FtpOutbox final : public Outbox {
 
   UrlOutboxOptions options_;
   std::string user_;
-  std::string staged_;
   std::string reply_;                  // an FTP server's latest
   std::vector<std::string> may_wait_;  // on an FTP server, oldest first
   bool in_doubt_ = true;               // until an upload succeeds, and after one that fails

@@ -81,7 +81,7 @@ Status status_in(ByteReader& reader) {
   if (code == kEndOfFile) return absl::CancelledError("there is no more");
   if (code == kNoSuchFile) return not_found("no such file or folder");
   if (code == kNoSpace) return no_space("the server's disk is full");
-  return unavailable("the server says: {} ({})", words, code);
+  return forbidden("the server says: {} ({})", words, code);
 }
 
 }  // namespace
@@ -124,6 +124,13 @@ Result<std::string> SftpClient::call(Type type, std::string_view fields, Type wa
 Status SftpClient::write(const std::string& path, const std::vector<SharedBytes>& pieces) {
   const std::string how = number(kWriteCreateAndTruncate) + number(kMode) + number(0644);
   WEIR_ASSIGN(const std::string handle, call(Type::open, text(path) + how, Type::handle));
+  const Status written = write_and_close(handle, pieces);
+  // The file is still open, and answers may be outstanding.
+  return absl::IsPermissionDenied(written) ? unavailable("{}", message_of(written)) : written;
+}
+
+Status SftpClient::write_and_close(const std::string& handle,
+                                   const std::vector<SharedBytes>& pieces) {
   uint32_t offset = 0;
   for (const SharedBytes& piece : pieces) {
     for (size_t done = 0; done < piece->size(); done += kWriteBytes) {

@@ -6,7 +6,7 @@
 
 namespace weir {
 
-// Methods block. After any failure but `not_found`, it is of no use.
+// Methods block. After any failure but `not_found` or `forbidden`, it is of no use.
 class SftpClient {
  public:
   static Result<SftpClient> open(std::unique_ptr<SshChannel> channel);
@@ -24,6 +24,7 @@ class SftpClient {
 
   explicit SftpClient(std::unique_ptr<SshChannel> channel) : channel_(std::move(channel)) {}
 
+  Status write_and_close(const std::string& handle, const std::vector<SharedBytes>& pieces);
   Status send(Type type, std::string_view fields);
   Result<std::string> receive(Type wanted);
   Result<std::string> call(Type type, std::string_view fields, Type wanted);

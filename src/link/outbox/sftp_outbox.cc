@@ -1,5 +1,6 @@
 #include <set>
 
+#include "link/outbox/server_outbox.h"
 #include "link/outbox/sftp_client.h"
 
 namespace weir {
@@ -8,26 +9,10 @@ namespace {
 // A server may lock out an address that keeps failing to log in.
 constexpr Duration kLoginPause = 1s;
 
-class SftpOutbox final : public Outbox {
+class SftpOutbox final : public ServerOutbox {
  public:
   SftpOutbox(UrlOutboxOptions options, std::string folder)
-      : options_(std::move(options)),
-        folder_(std::move(folder)),
-        staged_(fmt::format("{}.{}.part", folder_, options_.node)) {}
-
-  Status prepare() override {
-    return with_client([this] {
-      WEIR_TRY(stage({}));
-      return client_->remove(staged_);
-    });
-  }
-
-  Status put(const std::string& name, const std::vector<SharedBytes>& pieces) override {
-    return with_client([&] {
-      WEIR_TRY(stage(pieces));
-      return client_->rename(staged_, folder_ + name);
-    });
-  }
+      : ServerOutbox(options.node), options_(std::move(options)), folder_(std::move(folder)) {}
 
   Result<std::vector<std::string>> waiting() override {
     std::vector<std::string> names;
@@ -59,7 +44,9 @@ class SftpOutbox final : public Outbox {
       outcome_ = log_in();
     }
     if (client_) outcome_ = work();
-    if (!outcome_.ok() && !absl::IsNotFound(outcome_)) client_.reset();
+    if (!outcome_.ok() && !absl::IsNotFound(outcome_) && !absl::IsPermissionDenied(outcome_)) {
+      client_.reset();
+    }
     return at(options_.url, outcome_);
   }
 
@@ -72,18 +59,25 @@ class SftpOutbox final : public Outbox {
     return ok();
   }
 
-  Status stage(const std::vector<SharedBytes>& pieces) {
-    // Some servers let no file be overwritten.
-    if (std::exchange(may_be_staged_, false)) client_->remove(staged_).IgnoreError();
-    const Status written = client_->write(staged_, pieces);
-    if (written.ok()) marks_ = options_.is_mirrored && client_->mark_unread(staged_);
-    // A session holds on to its root, which may have been replaced.
-    return absl::IsNotFound(written) ? unavailable("no such folder") : written;
+  Status upload(const std::string& first_name, const std::string& name,
+                const std::vector<SharedBytes>& pieces) override {
+    return with_client([&]() -> Status {
+      const std::string path = folder_ + first_name;
+      // Some servers let no file be overwritten.
+      if (first_name == staged() && std::exchange(may_be_staged_, false)) {
+        client_->remove(path).IgnoreError();
+      }
+      const Status written = client_->write(path, pieces);
+      may_be_staged_ |= !written.ok();
+      // A session holds on to its root, which may have been replaced.
+      WEIR_TRY(absl::IsNotFound(written) ? unavailable("no such folder") : written);
+      marks_ = options_.is_mirrored && client_->mark_unread(path);
+      return name == first_name ? ok() : client_->rename(path, folder_ + name);
+    });
   }
 
   const UrlOutboxOptions options_;
   const std::string folder_;
-  const std::string staged_;
   std::optional<SftpClient> client_;
   Status outcome_;  // the latest
   Clock::time_point log_in_at_;

@@ -33,7 +33,7 @@ inline constexpr Duration kServerStillMax = 10s;
 // PUT to URL/NAME. The server holds a request, or answers 503, while the diode takes nothing.
 std::unique_ptr<Outbox> http_outbox(UrlOutboxOptions options);
 
-// These upload under a hidden name, and then rename. The first is for ftp, ftps and ftpes.
+// See ServerOutbox. The first is for ftp, ftps and ftpes.
 Result<std::unique_ptr<Outbox>> ftp_outbox(UrlOutboxOptions options);
 Result<std::unique_ptr<Outbox>> sftp_outbox(UrlOutboxOptions options);
 
