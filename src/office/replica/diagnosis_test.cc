@@ -214,6 +214,10 @@ TEST(Diagnosis, OneReplicasClockThatStepsForwardIsNoSuspend) {
   World world({});
   world.run_for(5s);
   const NodeName stepper = world.replicas().front();
+  // A node takes no files just after such a step, and this diode would not offer them again.
+  world.link().divert = [&, other = world.replicas().back()](const SharedBytes& file) {
+    world.deliver(file, other);
+  };
   world.machine(stepper).wall_origin_ns += Duration(1h).count();
   for (int turn = 0; turn < 20; ++turn, world.run_for(100ms)) {
     const SourceStatus status = world.read_on(stepper).value().status;
