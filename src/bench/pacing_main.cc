@@ -15,11 +15,13 @@ struct Case {
   Limits limits;
   std::optional<Limits> spell;
   Budget budget = kHungry;
+  Duration withheld{};
 };
 
 const std::map<std::string, Way> kWays = {{"folder", Way::folder},
                                           {"slow-delete", Way::slow_delete},
                                           {"http", Way::http},
+                                          {"relay", Way::relay},
                                           {"ftp", Way::ftp}};
 
 std::vector<Case> cases() {
@@ -46,6 +48,20 @@ std::vector<Case> cases() {
                      {mbit / 100.0, static_cast<double>(files), 0s, ms * 1ms}});
     }
   }
+  for (const int ms : {1000, 1500, 2000, 3000, 5000}) {
+    for (const double files : {2, 4}) {
+      all.push_back(
+          {fmt::format("scan {} ms, few: {} files/s", ms, files), {10, files, 0s, ms * 1ms}});
+    }
+  }
+  for (const int age_ms : {500, 1500, 3000, 10'000, 60'000}) {
+    for (const int scan_ms : {0, 100, 500, 5000}) {
+      all.push_back({fmt::format("age {} ms, looks in {} ms", age_ms, scan_ms),
+                     {10, 0, 0s, scan_ms * 1ms, age_ms * 1ms}});
+    }
+    all.push_back({fmt::format("age {} ms, 400 Mbit/s", age_ms), {4, 0, 0s, 0s, age_ms * 1ms}});
+    all.push_back({fmt::format("age {} ms, 8 files/s", age_ms), {10, 8, 0s, 0s, age_ms * 1ms}});
+  }
   for (const double mbit : {100, 200}) {
     Budget small = kHungry;
     small.link_mbit = mbit / 100;
@@ -53,6 +69,12 @@ std::vector<Case> cases() {
     all.push_back({fmt::format("link.mbit={}, 3 files/s", mbit), {mbit / 100, 3}, {}, small});
     all.push_back({fmt::format("link.mbit={}, half of it", mbit), {mbit / 200}, {}, small});
   }
+  Budget full = kHungry;
+  full.link_share = 0.98;
+  for (const int ms : {0, 10, 20, 40, 80}) {
+    all.push_back({fmt::format("a third withheld, {} ms at a time", ms), {10}, {}, full, ms * 1ms});
+  }
+  all.push_back({"a third withheld, 400 Mbit/s", {4}, {}, full, 20ms});
   const std::map<std::string, Limits> spells = {{"50 Mbit/s", {0.5}}, {"1 file/s", {10, 1}}};
   for (const auto& [name, spell] : spells) {
     all.push_back({"spell of " + name, {10}, spell});
@@ -64,8 +86,9 @@ std::vector<Case> cases() {
 
 void measure(const Case& one, Way way, uint64_t seed) {
   LimitedLink link(seed, one.budget, kHungryLiveBytesPerS, way, one.limits);
+  link.withhold(one.withheld);
   const double most = mbit_max(one.limits, one.budget);
-  link.run_for(1min + 10 * one.limits.scan);
+  link.run_for(1min + 10 * one.limits.scan + 3 * one.limits.age);
   std::string regained;
   if (one.spell) {
     link.limits = *one.spell;
@@ -85,13 +108,14 @@ void measure(const Case& one, Way way, uint64_t seed) {
 
 Status run(const std::vector<std::string>& arguments) {
   if (arguments.empty() || !kWays.contains(arguments[0])) {
-    return invalid("usage: link_pacing folder|slow-delete|http|ftp [SEED] [PART_OF_A_NAME]");
+    return invalid("usage: link_pacing folder|slow-delete|http|relay|ftp [SEED] [PART_OF_A_NAME]");
   }
   const Way way = kWays.at(arguments[0]);
   WEIR_ASSIGN(const auto seed, parse_setting<uint64_t>(arguments.size() > 1 ? arguments[1] : "1"));
   for (const Case& one : cases()) {
     if (arguments.size() > 2 && one.name.find(arguments[2]) == std::string::npos) continue;
-    if (way != Way::http || one.limits.scan == 0s) measure(one, way, seed);
+    if ((way != Way::http && way != Way::relay) || one.limits.scan + one.limits.age == 0s)
+      measure(one, way, seed);
   }
   return ok();
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "link/format/diode_file.h"
+#include "link/plan/plan.h"
 #include "link/test_plant.h"
 
 namespace weir::test_link {
@@ -11,6 +12,7 @@ enum class Way : uint8_t {
   folder,       // the diode takes a file as it begins to send it
   slow_delete,  // the same folder, but the file stays until it has been sent
   http,         // an upload ends once the file has been sent
+  relay,        // an upload takes a quarter of a tick, and ends as the file begins to cross
   ftp,          // each upload and listing takes round trips, and the diode empties the folder
 };
 
@@ -19,6 +21,7 @@ struct Limits {
   double files_per_s = 0;  // the same
   Duration per_file{};     // comes on top of the time for the bytes
   Duration scan{};         // between two looks at the folder
+  Duration age{};          // that a file must have at such a look
 
   Duration crossing(double bytes) const {
     const double bytes_s = mbit > 0 ? bytes * 8e-6 / mbit : 0;
@@ -37,9 +40,20 @@ class BlockingRuntime final : public Runtime {
   Duration now() const override { return scheduler_.now(); }
   int64_t wall_ns() const override { return fake::kWallOriginNs + now().count(); }
   uint64_t random() override { return scheduler_.random(); }
+  // A third of all wake-ups then wait for about this long.
+  Duration withheld_for{};
+  Duration withheld() {
+    if (withheld_for == 0s || scheduler_.random() % 3 != 0) return {};
+    return scaled(withheld_for, -std::log((scheduler_.random() % 1000 + 1) / 1000.0));
+  }
+
   void post(Task task) override { after(0ns, std::move(task)); }
-  void dispatch(Task task) override { scheduler_.at(std::max(work_ends_, now()), std::move(task)); }
-  void after(Duration delay, Task task) override { scheduler_.at(now() + delay, std::move(task)); }
+  void dispatch(Task task) override {
+    scheduler_.at(std::max(work_ends_, now()) + withheld(), std::move(task));
+  }
+  void after(Duration delay, Task task) override {
+    scheduler_.at(now() + delay + withheld(), std::move(task));
+  }
   void on_lane(const Lane& lane, Task work) override {
     lanes_[lane].push_back(std::move(work));
     if (lanes_[lane].size() == 1) work_soon(lanes_[lane]);
@@ -83,6 +97,11 @@ class LimitedLink {
     look();
   }
 
+  void withhold(Duration each) {
+    runtime_.withheld_for = each;
+    plant_.commit_time = [this] { return 2ms + runtime_.withheld() + runtime_.withheld(); };
+  }
+
   Figures run_for(Duration length) {
     const uint64_t bytes_before = bytes_;
     const uint64_t files_before = files_;
@@ -105,6 +124,7 @@ class LimitedLink {
   Limits limits;
 
  private:
+  static constexpr Duration kRelayUpload = 18ms;
   static constexpr Duration kFtpListing = 4ms;
   static constexpr Duration kFtpUpload = 12ms;
 
@@ -130,13 +150,20 @@ class LimitedLink {
     }
     Status remove(const std::string& /*name*/) override { return ok(); }
     std::shared_ptr<Outbox> second_connection() override {
-      return link.way_ == Way::http ? std::make_shared<Door>(link) : nullptr;
+      return link.way_ == Way::http || link.way_ == Way::relay ? std::make_shared<Door>(link)
+                                                               : nullptr;
     }
     LimitedLink& link;
   };
 
   void put(const File& file) {
     if (way_ == Way::http) return runtime_.block_until(cross(file));
+    if (way_ == Way::relay) {
+      const Duration uploaded = scheduler.now() + kRelayUpload + runtime_.withheld();
+      wire_free_ = std::max(wire_free_, uploaded);
+      runtime_.block_until(wire_free_ + runtime_.withheld());
+      return void(cross(file));
+    }
     const Duration there = scheduler.now() + (way_ == Way::ftp ? kFtpUpload : 0ms);
     runtime_.block_until(there);
     scheduler.at(there, [this, file] { folder_.push_back(file); });
@@ -158,7 +185,8 @@ class LimitedLink {
     if (std::exchange(is_sending_first_, false)) folder_.pop_front();
     if (found_ == 0 && now - scanned_at_ >= limits.scan) {
       scanned_at_ = now;
-      found_ = folder_.size();
+      found_ = std::ranges::count_if(
+          folder_, [&](const File& file) { return now - file.written_at >= limits.age; });
     }
     if (found_ == 0) return scheduler.at(now + 3ms, [this] { look(); });
     --found_;

@@ -97,7 +97,7 @@ class Plant final : public SenderHost {
     const bool seals = seal_opened_ && log_time() - *seal_opened_ >= options.budget.seal_interval();
     if (seals) seal_opened_.reset();
     if (bytes > 0 || seals) store->append(next_span(bytes, seals));
-    machine_.after(2ms, std::move(done));
+    machine_.after(commit_time(), std::move(done));
   }
   void note(std::string cursors) override {
     note_ = std::move(cursors);
@@ -120,6 +120,7 @@ class Plant final : public SenderHost {
 
   double bytes_per_s = 0;
   std::optional<Duration> stamp_lead;
+  std::function<Duration()> commit_time = [] { return 2ms; };
   bool commits = true;
   bool quorum = true;
   uint64_t notes = 0;

@@ -11,17 +11,14 @@ constexpr Duration kStallAfter = 30s;
 constexpr Duration kRefusalLifeMin = 3s;
 constexpr Duration kRefusalLifeMax = 10min;
 constexpr Duration kToleratedMin = 70ms;
+// A file may be held up on its way out, and then wait behind one that was.
+constexpr int kJittersTolerated = 2;
 // One keeps the diode busy while the next is written. The second lets a diode that polls show it.
 constexpr size_t kQueuedFilesMax = 2;
-// A diode that polls this seldom shows a queue too late to steer by. But each visit shows how fast
-// it can take files, and the allowance is this share of that.
-constexpr Duration kSlowPickUp = 1s;
-constexpr double kVisitShare = 0.92;
-constexpr double kFallenTo = 0.7;  // of its best visit
+constexpr Duration kSlowPickUp = 1s;  // see VisitPacer
+constexpr double kFallenTo = 0.7;     // of a quick poller's best rate
 constexpr int kFilesInAVisitMin = 3;
 constexpr double kRisingBy = 1.2;  // from one trial of a spacing to the next
-// Files must not be so far apart that their largest size would set the rate.
-constexpr double kSpacedFileShareMax = 0.85;
 // In this time the pacer regains its rate, if fewer files are what a quick poller needs.
 constexpr int kSpacingTrialTicks = 140;
 // Of the outbox, what files may fill that wait for link.remove_after.
@@ -34,9 +31,11 @@ OutboxGauge::OutboxGauge(const Plan& plan, uint64_t bytes_max, std::optional<Dur
       bytes_max_(bytes_max),
       files_(remove_after),
       pick_ups_(plan.tick),
+      jitter_(plan.tick),
       spacing_(plan.tick),
       pacer_(plan.tick,
-             {plan.budget.link_bytes_per_s(), static_cast<double>(largest_file_bytes())}) {
+             {plan.budget.link_bytes_per_s(), static_cast<double>(largest_file_bytes())}),
+      while_prompt_(pacer_) {
   pacer_.set_top(top());
 }
 
@@ -50,7 +49,8 @@ void OutboxGauge::wrote(std::string name, uint64_t bytes, bool in_backlog, Durat
   files_.add(std::move(name), bytes, now);
   overdue_files_ += take_gap_ ? 1 : 0;  // the next listing may come after the next file
   // A file still waits a tick after it was written, or this one's upload has outlasted a tick.
-  const Duration tolerated = std::max(plan_.tick, kToleratedMin) * (in_backlog ? 2 : 1);
+  const Duration tolerated =
+      std::max(plan_.tick, kToleratedMin) * (in_backlog ? 2 : 1) + kJittersTolerated * jitter();
   const bool is_late = overdue_ > tolerated - plan_.tick / 2 || now - began > tolerated * 9 / 8;
   if (polls_seldom() && !is_late) pacer_.release();
   pacer_.wrote(bytes, is_late, now);
@@ -77,7 +77,12 @@ std::vector<std::string> OutboxGauge::observe(const std::vector<OutboxFile>& lis
     pacer_.took(taken.files, taken.bytes, files_.count(), now);
   }
   if (were_kept && !files_.kept_for()) forget_rate();
-  space_files(now);
+  if (visit_pacer_) {
+    spacing_ = std::max(visit_pacer_->spacing(pick_up(), largest_file_bytes()), plan_.tick);
+    polled_at_ = now;
+  } else {
+    space_for_quick_poller(now);
+  }
   pacer_.set_top(top());
   return files_.forget_stale(now, 2 * pick_up() + 2 * interval() + 1s);
 }
@@ -112,15 +117,17 @@ void OutboxGauge::measure(const TakenFiles& taken, Duration now) {
 void OutboxGauge::learn_pick_up(const TakenFiles& taken, Duration wait, Duration now) {
   const Duration before = pick_up();
   const bool polled_seldom = polls_seldom();
-  pick_ups_.observe(taken, wait, files_.longest_wait(now) == Duration{}, now);
-  if (polls_seldom() && !polled_seldom) before_polling_ = pacer_;
+  const PickUpMeter::Sighting sighting =
+      pick_ups_.observe(taken, wait, files_.longest_wait(now) == Duration{}, now);
+  if (polls_seldom() && !polled_seldom) visit_pacer_.emplace(pacer_.found_bytes_per_s());
+  polls_seldom() ? visit_pacer_->observe(sighting) : visit_pacer_.reset();
   // The visits were stalls, so the rate that they gave was never the diode's.
   if (polled_seldom && !polls_seldom() && pick_ups_.is_prompt()) {
-    if (before_polling_->found_bytes_per_s() > pacer_.found_bytes_per_s())
-      pacer_ = *before_polling_;
+    if (while_prompt_.found_bytes_per_s() > pacer_.found_bytes_per_s()) pacer_ = while_prompt_;
     spacing_ = plan_.tick;
-    best_visit_bytes_per_s_ = 0;
+    best_polled_bytes_per_s_ = 0;
   }
+  if (!polls_seldom() && pick_ups_.is_prompt() && taken.files > 0) while_prompt_ = pacer_;
   // A stall says nothing about the rate, and what looked like a slow link may have been a rhythm.
   const bool learnt = pick_up() > 2 * before + 4 * plan_.tick;
   if (learnt || polls_seldom() != polled_seldom || pick_ups_.quiet_for(now) > kStallAfter) {
@@ -131,23 +138,17 @@ void OutboxGauge::learn_pick_up(const TakenFiles& taken, Duration wait, Duration
 bool OutboxGauge::polls_seldom() const { return pick_up() >= kSlowPickUp; }
 
 // If it is the number of files that makes a visit long, then a lower allowance only makes them
-// smaller, and each visit shows a lower rate than the last. Fewer files end that. If no spacing
-// does, it is the diode's own rate that has fallen.
-void OutboxGauge::space_files(Duration now) {
-  const bool polls = pick_up() >= 2 * kFilesInAVisitMin * plan_.tick || polls_seldom();
+// smaller, and the rate keeps falling. Fewer files end that. If no spacing does, it is the diode's
+// own rate that has fallen.
+void OutboxGauge::space_for_quick_poller(Duration now) {
+  const bool polls = pick_up() >= 2 * kFilesInAVisitMin * plan_.tick;
   if (!polls && now < polled_at_ + kStallAfter) return;
   if (polls) polled_at_ = now;
-  double rate = polls ? mean_allowance_bytes_per_s() : 0;
-  if (polls_seldom()) rate = pick_ups_.visit_bytes_per_s();
-  best_visit_bytes_per_s_ =
-      std::max(best_visit_bytes_per_s_, std::min(rate, rate_max_bytes_per_s()));
-  if (polls_seldom() && rate > 0) {
-    const Duration useful = scaled(1s, kSpacedFileShareMax * largest_file_bytes() / rate);
-    spacing_ = std::max(std::min(spacing_, useful), plan_.tick);
-  }
-  const bool has_fallen = rate < kFallenTo * best_visit_bytes_per_s_;
-  const Duration trial = polls_seldom() ? 3 * pick_up() : kSpacingTrialTicks * plan_.tick;
-  if (polls && (!has_fallen || now < spaced_at_ + trial)) return;
+  const double rate = polls ? mean_allowance_bytes_per_s() : 0;
+  best_polled_bytes_per_s_ =
+      std::max(best_polled_bytes_per_s_, std::min(rate, rate_max_bytes_per_s()));
+  const bool has_fallen = rate < kFallenTo * best_polled_bytes_per_s_;
+  if (polls && (!has_fallen || now < spaced_at_ + kSpacingTrialTicks * plan_.tick)) return;
   spaced_at_ = now;
   const bool is_rising = rate > kRisingBy * std::exchange(spaced_bytes_per_s_, rate);
   // The pick-up wavers, so a spacing near the widest counts as that.
@@ -157,7 +158,7 @@ void OutboxGauge::space_files(Duration now) {
   }
   if (polls && is_rising) return;
   spacing_ = plan_.tick;
-  best_visit_bytes_per_s_ = rate;
+  best_polled_bytes_per_s_ = rate;
 }
 
 void OutboxGauge::forget_rate() {
@@ -167,9 +168,9 @@ void OutboxGauge::forget_rate() {
 
 Pacer::Top OutboxGauge::top() const {
   double rate = rate_max_bytes_per_s();
-  if (polls_seldom()) {
+  if (visit_pacer_) {
     const double least = kUsualHeadBytes / to_seconds(plan_.tick);
-    rate = std::min(rate, std::max(kVisitShare * pick_ups_.visit_bytes_per_s(), least));
+    rate = std::min(rate, std::max(visit_pacer_->bytes_per_s(), least));
   }
   const auto largest = static_cast<double>(largest_file_bytes());
   return {rate, largest, std::min<double>(largest, plan_.file_bytes_max)};
@@ -183,7 +184,7 @@ uint64_t OutboxGauge::largest_file_bytes() const {
 }
 
 uint64_t OutboxGauge::file_bytes_max() const {
-  const double ticks = to_seconds(interval()) / to_seconds(plan_.tick);
+  const double ticks = to_seconds(interval() + jitter()) / to_seconds(plan_.tick);
   return std::min(largest_file_bytes(), static_cast<uint64_t>(plan_.file_bytes_max * ticks));
 }
 

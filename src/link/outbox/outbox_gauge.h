@@ -1,12 +1,14 @@
 // Says when the next file may be written, and how large it may be. The outbox is a queue, so
 // whatever waits in it delays the next live span: the aim is that little waits beyond one pick-up.
 //
-// It joins three parts. WaitingFiles reads the outbox's listings, PickUpMeter learns the rhythm of
-// a diode that polls, and Pacer finds the size of file. The *allowance* is the rate that repeats
-// may fill the link up to.
+// It joins four parts. WaitingFiles reads the outbox's listings, and PickUpMeter learns how long
+// files wait for a diode that polls or delays. Pacer finds the size of file, within what VisitPacer
+// allows where that wait is long. The *allowance* is the rate that repeats may fill the link up to.
 #pragma once
 
+#include "link/outbox/jitter_meter.h"
 #include "link/outbox/pacer.h"
+#include "link/outbox/visit_pacer.h"
 #include "link/outbox/waiting_files.h"
 #include "link/plan/credit.h"
 #include "link/plan/plan.h"
@@ -18,6 +20,9 @@ class OutboxGauge {
   // See WaitingFiles for `remove_after`.
   OutboxGauge(const Plan& plan, uint64_t bytes_max, std::optional<Duration> remove_after);
 
+  // As in JitterMeter.
+  void ready(Duration now) { jitter_.ready(now); }
+  Duration jitter() const { return jitter_.jitter(); }
   void begin_file(Duration now);
   // A file that took from `began` to `now` to write. Behind a backlog or a resend, live spans wait
   // at the office anyway, so a short queue costs nothing and keeps the link full.
@@ -68,7 +73,7 @@ class OutboxGauge {
   void measure(const TakenFiles& taken, Duration now);
   void learn_pick_up(const TakenFiles& taken, Duration wait, Duration now);
   bool polls_seldom() const;
-  void space_files(Duration now);
+  void space_for_quick_poller(Duration now);
   uint64_t largest_file_bytes() const;
   Pacer::Top top() const;
   void forget_rate();
@@ -77,6 +82,7 @@ class OutboxGauge {
   uint64_t bytes_max_;
   WaitingFiles files_;
   PickUpMeter pick_ups_;
+  JitterMeter jitter_;
   std::optional<double> limit_;
   std::optional<uint64_t> refused_bytes_;
   Duration refused_at_{};
@@ -93,9 +99,10 @@ class OutboxGauge {
   Duration spaced_at_{};
   double spaced_bytes_per_s_ = 0;  // the rate then
   Duration polled_at_{};           // when it last counted as one
-  double best_visit_bytes_per_s_ = 0;
+  double best_polled_bytes_per_s_ = 0;
+  std::optional<VisitPacer> visit_pacer_;  // while it polls seldom
   Pacer pacer_;
-  std::optional<Pacer> before_polling_;  // as it was when the diode began to count as a slow poller
+  Pacer while_prompt_;  // as it was when the diode last took a file at once
 };
 
 }  // namespace weir

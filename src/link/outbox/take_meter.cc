@@ -9,7 +9,8 @@ namespace {
 // A take is seen up to a tick late, so a round is right to about 2%.
 constexpr int kRoundTicks = 32;
 constexpr int kQuickRoundTicks = 6;
-constexpr size_t kQuickRoundFiles = 3;
+// Files that leave all at once may only have met a second stall.
+constexpr size_t kQuickRoundTakes = 3;
 
 }  // namespace
 
@@ -31,6 +32,7 @@ std::optional<Takes> TakeMeter::took(size_t files, uint64_t bytes, Duration now,
     if (round_.files_to_skip == 0 && is_edge) round_.began = now;
     return std::nullopt;
   }
+  ++round_.takes;
   round_.files += files;
   round_.bytes += bytes;
   // The sizes of an earlier sender's files are not known.
@@ -43,7 +45,7 @@ std::optional<Takes> TakeMeter::took(size_t files, uint64_t bytes, Duration now,
                     .bytes_per_s = all_bytes / to_seconds(length),
                     .any_late = round_.late > 0,
                     .is_held = 4 * round_.late >= 3 * round_.written && held_for > tick_ / 2};
-  const bool is_clear = length >= kQuickRoundTicks * tick_ && round_.files >= kQuickRoundFiles &&
+  const bool is_clear = length >= kQuickRoundTicks * tick_ && round_.takes >= kQuickRoundTakes &&
                         takes.is_held && differ_clearly(takes.bytes_per_s, expected_bytes_per_s);
   if (length < kRoundTicks * tick_ && !is_clear) return std::nullopt;
   round_ = {.began = now};

@@ -37,6 +37,7 @@ class TakeMeter {
   struct Round {
     size_t files_to_skip = 0;
     std::optional<Duration> began;
+    size_t takes = 0;
     size_t files = 0;
     uint64_t bytes = 0;
     size_t written = 0;

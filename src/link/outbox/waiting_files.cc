@@ -56,7 +56,8 @@ TakenFiles WaitingFiles::forget_taken(const std::vector<OutboxFile>& listing, Du
       left.push_front(std::move(*entry));
       continue;
     }
-    taken.add({1, entry->bytes, entry->bytes});
+    taken.add(
+        {1, entry->bytes, entry->bytes, taken.files > 0 ? taken.last_wait : now - entry->since});
     if (!listed) {
       note_gone(*entry, now);
       continue;

@@ -26,10 +26,11 @@ std::string file_name(const Manifest& manifest, uint64_t random) {
 }
 
 // Heartbeats go between the tries of a file, to find out whether the diode refuses only that. They
-// go at random, or one that takes a file only now and then might always get the heartbeat.
+// go at uneven intervals, or one that takes a file only now and then might always get the
+// heartbeat.
 struct Probing {
   int after_failures = 0;
-  uint64_t one_in = 0;
+  uint64_t tries_between_max = 0;
   int refusals_max = 0;
 };
 
@@ -37,7 +38,7 @@ bool says_busy(const Status& error) {
   return absl::IsFailedPrecondition(error) || absl::IsResourceExhausted(error);
 }
 
-Probing probing_for(bool is_busy) { return is_busy ? Probing{12, 10, 4} : Probing{2, 2, 5}; }
+Probing probing_for(bool is_busy) { return is_busy ? Probing{12, 19, 4} : Probing{2, 2, 5}; }
 
 struct Listing {
   std::vector<OutboxFile> files;
@@ -205,8 +206,10 @@ Duration Dispatcher::stalled_for() const {
 std::optional<Cargo> Dispatcher::take_returned() {
   if (returned_.empty()) return std::nullopt;
   const Probing probing = probing_for(runtime_.now() < busy_until_);
-  if (failing_since_ && returned_.front().failures >= probing.after_failures &&
-      runtime_.random() % probing.one_in == 0) {
+  const int failures = returned_.front().failures;
+  if (int& probe_after = returned_.front().probe_after;
+      failing_since_ && failures >= std::max(probing.after_failures, probe_after)) {
+    probe_after = failures + 1 + static_cast<int>(runtime_.random() % probing.tries_between_max);
     return Cargo{};
   }
   Cargo cargo = std::move(returned_.front());

@@ -21,7 +21,8 @@ struct Cargo {
   // While these live, the sender's note does not count the packets as sent.
   std::vector<std::shared_ptr<const void>> holds;
   int failures = 0;
-  int refusals = 0;  // those of its later tries that came just after a file was written
+  int probe_after = 0;  // so many failures, a heartbeat goes before the next try
+  int refusals = 0;     // those of its later tries that came just after a file was written
 };
 
 class Dispatcher {
@@ -57,6 +58,7 @@ class Dispatcher {
 
   // Holds the link below this rate, or lets go of it.
   void limit(std::optional<double> bytes_per_s) { gauge_.limit(bytes_per_s); }
+  void note_ready() { gauge_.ready(runtime_.now()); }
   void hurry() { gauge_.hurry(); }
   const OutboxGauge& gauge() const { return gauge_; }
   uint64_t files() const { return files_; }
