@@ -8,7 +8,7 @@ namespace weir {
 namespace {
 
 // The C library keeps smaller ones by itself.
-constexpr size_t kBufferBytesMin = 1 << 20;
+constexpr size_t kBufferBytesMin = 256 << 10;
 constexpr size_t kKeptBytesMax = 48 << 20;
 
 struct Pool {

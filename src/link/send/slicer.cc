@@ -3,6 +3,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "base/buffer_pool.h"
 #include "base/copy.h"
 #include "link/format/galois.h"
 #include "link/format/packet_hash.h"
@@ -56,12 +57,20 @@ Result<Packet> Slicer::packet_of(const SliceOrder& order) {
   } else if (slice.is_mix()) {
     WEIR_ASSIGN(bytes, take_mix(order, slice.seed));
   } else {
-    WEIR_ASSIGN(const std::string_view own, read(*order.stream, slice.extent, slice.extent, bytes));
-    if (own.size() != bytes.size()) bytes = std::string(own);
+    WEIR_ASSIGN(bytes, copy_of(*order.stream, slice.extent, slice.extent));
   }
   packet.label.hash = packet_hash(bytes);
-  packet.bytes = share(std::move(bytes));
+  packet.bytes = share_and_reuse(std::move(bytes));
   return packet;
+}
+
+// As `read`, into a packet's own buffer.
+Result<std::string> Slicer::copy_of(const Stream& stream, ByteRange shard, ByteRange bytes) {
+  std::string buffer = take_buffer(shard.size());
+  WEIR_ASSIGN(const std::string_view own, read(stream, shard, bytes, buffer));
+  // Whole pages are read, or the span is in memory.
+  if (own.data() != buffer.data() || own.size() != buffer.size()) return std::string(own);
+  return buffer;
 }
 
 Result<std::string> Slicer::take_mix(const SliceOrder& order, uint32_t& seed) {
@@ -73,7 +82,7 @@ Result<std::string> Slicer::take_mix(const SliceOrder& order, uint32_t& seed) {
     batch = {order.stream, {wanted.from, wanted.from}};
     for (uint32_t index = 0; index < order.batch; ++index) {
       batch.seeds.push_back(checksum({}, ++random_));
-      batch.sums.emplace_back(column.width, '\0');
+      batch.sums.emplace_back(take_buffer(column.width)).assign(column.width, '\0');
     }
   }
   // The window may have moved on. To add a shard a second time takes it out.
@@ -93,10 +102,16 @@ Result<std::string> Slicer::take_mix(const SliceOrder& order, uint32_t& seed) {
 Result<std::string> Slicer::thin_mix(const SliceOrder& order, uint32_t& seed) {
   static_assert(kThinLayersMax <= kSourcesAtOnce);
   const Slice& slice = order.slice;
-  seed = checksum({}, ++random_);
+  // With a factor of one, the oldest shard is read straight into the sum.
+  const uint64_t oldest = slice.layers.front();
+  do {
+    seed = checksum({}, ++random_);
+  } while (factor_of(seed, oldest) != 1);
   MixStock::Batch one{.seeds = {seed}};
-  one.sums.emplace_back(slice.column.width, '\0');
-  WEIR_TRY(add_layers(*order.stream, slice.column, slice.extent, slice.layers, one));
+  WEIR_ASSIGN(one.sums.emplace_back(),
+              copy_of(*order.stream, slice.column.shard(oldest), slice.extent));
+  WEIR_TRY(add_layers(*order.stream, slice.column, slice.extent, std::span(slice.layers).subspan(1),
+                      one));
   return std::move(one.sums.front());
 }
 

@@ -42,6 +42,7 @@ class Slicer {
 
  private:
   Result<Packet> packet_of(const SliceOrder& order);
+  Result<std::string> copy_of(const Stream& stream, ByteRange shard, ByteRange bytes);
   Result<std::string> take_mix(const SliceOrder& order, uint32_t& seed);
   Result<std::string> thin_mix(const SliceOrder& order, uint32_t& seed);
   Status add_layers(const Stream& stream, const StreamColumn& column, ByteRange bytes,
