@@ -16,7 +16,7 @@ from typing import Any
 
 PROGRAM = Path(__file__).resolve().parents[1] / "build/release/link_catch_up"
 CHAINS = 14
-HARD_SHAPES = "7m 60m 180m blackhole failover loss5 loss30 flapping relapse resend".split()
+HARD_SHAPES = "7m 60m 180m 240m blackhole failover loss5 loss30 flapping relapse resend".split()
 FASTEST = ["budget.catch_up=fastest"]
 # A file's head is not scaled down with the bytes. Where it would weigh, there are fewer files.
 SLOW = ["link.mbit=100", "link.files_per_hour=5000"]
@@ -59,7 +59,7 @@ def describe(case: str, runs: list[Any]) -> str:
         over = max(result["catch_up_s"] / result["bound_s"] for result in runs)
         text += f", {over:.2f} times its bound"
     lags = ["lag_p99_s", "lag_p999_s"] * (case in LAG_CASES)
-    for key in ("bound_s", "backlog_s", "link_share", "promised_s", *lags):
+    for key in ("bound_s", "backlog_s", "link_share", "promised_s", "unstored", *lags):
         text += f"; {key} {max(result[key] for result in runs):.3f}"
     return text
 

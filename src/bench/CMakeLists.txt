@@ -30,3 +30,6 @@ target_link_libraries(weir_board_bench weir_board weir_net)
 
 add_executable(small_bench small_main.cc)
 target_link_libraries(small_bench weir_sql)
+
+add_executable(link_sweep sweep_main.cc plain_main.cc)
+target_link_libraries(link_sweep weir_link)

@@ -15,6 +15,7 @@ namespace {
 
 constexpr double kSamplesPerS = 150'000;
 constexpr Duration kLimit = 30h;
+constexpr double kOfficeSpeed = 2.5;
 // A sender begins with an empty sky, and this is long enough for it to settle.
 constexpr Duration kSettling = 90s;
 
@@ -151,8 +152,25 @@ const std::map<std::string, void (Run::*)()> kShapes = {
     {"queue", &Run::queue},         {"slow", &Run::slow},         {"steady", &Run::steady},
     {"2m", &Run::blind<2>},         {"7m", &Run::blind<7>},       {"15m", &Run::blind<15>},
     {"25m", &Run::blind<25>},       {"60m", &Run::blind<60>},     {"100m", &Run::blind<100>},
-    {"180m", &Run::blind<180>},     {"loss5", &Run::lossy<5>},    {"loss30", &Run::lossy<30>},
-    {"flapping", &Run::flapping},   {"relapse", &Run::relapse},   {"resend", &Run::resend}};
+    {"180m", &Run::blind<180>},     {"240m", &Run::blind<240>},   {"loss5", &Run::lossy<5>},
+    {"loss30", &Run::lossy<30>},    {"flapping", &Run::flapping}, {"relapse", &Run::relapse},
+    {"resend", &Run::resend}};
+
+// Runs until the office is current. Gives the share of the lost bytes that one which stores at
+// kOfficeSpeed times the link's rate would then have left.
+double run_to_current(Link& link, const Budget& budget) {
+  constexpr Duration kStep = 100ms;
+  const Duration lag_max = std::max<Duration>(1s, 2 * budget.tick());
+  const Duration start = link.scheduler.now();
+  const uint64_t before = link.office.sealed_bytes;
+  double stored = 0;
+  while (link.lag() > lag_max && link.scheduler.now() - start < kLimit) {
+    stored = std::min<double>(stored + kOfficeSpeed * budget.link_bytes_per_s() * to_seconds(kStep),
+                              link.office.sealed_bytes - before);
+    link.scheduler.run_for(kStep);
+  }
+  return link.office.sealed_bytes > before ? 1 - stored / (link.office.sealed_bytes - before) : 0;
+}
 
 void measure(const std::string& shape, const Budget& budget, double bytes_per_s, double scale,
              uint64_t seed) {
@@ -163,17 +181,19 @@ void measure(const std::string& shape, const Budget& budget, double bytes_per_s,
   const double bound_s = run.bound_s();
   const Duration start = link.scheduler.now();
   const uint64_t bytes = link.diode.stats().bytes_in;
-  const Duration catch_up = link.time_to_current(kLimit, std::max<Duration>(1s, 2 * budget.tick()));
+  const double unstored = run_to_current(link, budget);
+  const Duration catch_up = link.scheduler.now() - start;
   const std::vector<Duration> lags =
       link.sample_lag(shape == "steady" || shape == "slow" ? 20min : 1s);
   const double share = (link.diode.stats().bytes_in - bytes) /
                        to_seconds(link.scheduler.now() - start) / budget.link_bytes_per_s();
   fmt::print(R"({{"seed": {}, "catch_up_s": {}, "bound_s": {}, "backlog_s": {}, "link_share": {}, )"
-             R"("promised_s": {}, "lag_p99_s": {}, "lag_p999_s": {}}})"
+             R"("promised_s": {}, "lag_p99_s": {}, "lag_p999_s": {}, "unstored": {}}})"
              "\n",
              seed, to_seconds(catch_up), bound_s, backlog_s, share,
              to_seconds(link.office.newest.budget.catch_up_after(run.lost)),
-             to_seconds(lags[lags.size() * 99 / 100]), to_seconds(lags[lags.size() * 999 / 1000]));
+             to_seconds(lags[lags.size() * 99 / 100]), to_seconds(lags[lags.size() * 999 / 1000]),
+             unstored);
 }
 
 Status run(const std::vector<std::string>& arguments) {

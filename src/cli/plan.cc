@@ -61,7 +61,21 @@ std::string mbit(double bytes_per_s) {
   return fmt::format("{:.0f} Mbit/s", std::ceil(bytes_per_s * 8e-6));
 }
 
-void print_sizing(const Sizing& sizing, const Fleet& fleet) {
+void print_wan(double least_bytes_per_s, std::optional<double> own_mbit, const Workload& workload,
+               const Forecast& made) {
+  fmt::print("  WAN           at least {} to each office. The longest outage then heals\n",
+             mbit(least_bytes_per_s));
+  const double least_mbit = std::ceil(least_bytes_per_s * 8e-6);
+  for (const double rate : own_mbit ? std::vector{*own_mbit}
+                                    : std::vector{least_mbit, 10 * least_mbit, 100 * least_mbit}) {
+    const std::optional<Duration> time = catch_up_through(rate * 1e6 / 8, workload, made);
+    const Duration unit = time > 10min ? Duration(1min) : Duration(1s);
+    fmt::print("  {:>17g} Mbit/s{:>10}\n", rate,
+               time ? format_duration(unit * ((*time + unit / 2) / unit)) : "never");
+  }
+}
+
+void print_sizing(const Sizing& sizing, const Fleet& fleet, const std::function<void()>& wan) {
   const auto& [plant, gateway, office, office_bytes_per_year, office_from_diodes] = sizing;
   fmt::print("\nEach plant node, keeping {:g} days\n", fleet.plant_days);
   fmt::print("  disk          {}\n", amount(plant.disk));
@@ -77,8 +91,7 @@ void print_sizing(const Sizing& sizing, const Fleet& fleet) {
              amount(gateway.least_disk));
   fmt::print("  machine       {} of memory, and {:g} cores\n", amount(gateway.memory),
              gateway.cores);
-  fmt::print("  WAN           {} to each office, and all that it has in a catch-up\n",
-             mbit(gateway.to_office));
+  wan();
   fmt::print("Each of {:g} office nodes, with up to {:g} diodes and {:g} replicas, keeping {:g}y\n",
              fleet.office_nodes, office.diodes, office.replicas, fleet.office_years);
   fmt::print("  disk          {}, of which {} for the link and {} for a lost node's chains\n",
@@ -92,10 +105,11 @@ void print_sizing(const Sizing& sizing, const Fleet& fleet) {
              amount(office_bytes_per_year), mbit(office_from_diodes));
 }
 
-Status print_plan(const Budget& budget, const Workload& workload, const Fleet& fleet) {
+Status print_plan(const Budget& budget, const Workload& workload, const Fleet& fleet,
+                  std::optional<double> wan_mbit) {
   for (const double number :
        {workload.samples_per_s, workload.bytes_per_sample, workload.substations,
-        workload.outages_per_year, fleet.office_years, fleet.plant_days}) {
+        workload.outages_per_year, fleet.office_years, fleet.plant_days, wan_mbit.value_or(1)}) {
     if (!(number >= 0.001 && number <= 1e9)) return invalid("numbers must be from 0.001 to 1e9");
   }
   if (!(fleet.office_nodes >= 1 && fleet.office_nodes == std::floor(fleet.office_nodes))) {
@@ -108,7 +122,9 @@ Status print_plan(const Budget& budget, const Workload& workload, const Fleet& f
   const Forecast made = forecast(plan, workload);
   if (made.keeps_up) {
     print_forecast(plan, workload, made);
-    print_sizing(size_machines(workload, made, fleet), fleet);
+    const Sizing sizing = size_machines(workload, made, fleet);
+    print_sizing(sizing, fleet,
+                 [&] { print_wan(sizing.gateway.to_office, wan_mbit, workload, made); });
   }
   if (made.met) return ok();
 
@@ -137,6 +153,8 @@ Action declare(Arguments& arguments) {
   auto nodes = arguments.option<double>("--office-nodes", "In the office", norm.office_nodes);
   auto years = arguments.option<double>("--years", "Of data at the office", norm.office_years);
   auto days = arguments.option<double>("--plant-days", "Of data at a plant", norm.plant_days);
+  auto wan =
+      arguments.option<double>("--wan-mbit", "From a gateway to an office; 0 shows several", 0);
   return [=]() -> Status {
     WEIR_ASSIGN(const Settings loaded, settings());
     WEIR_ASSIGN(const std::vector<Settings> paths, settings_by_path(loaded));
@@ -144,7 +162,8 @@ Action declare(Arguments& arguments) {
       return invalid("--diode: link.outbox names {}", paths.size());
     }
     WEIR_ASSIGN(const Budget budget, path_budget(paths.empty() ? loaded : paths[*diode - 1]));
-    return print_plan(budget, {*rate, *size, *count, *outages}, {*nodes, *years, *days});
+    return print_plan(budget, {*rate, *size, *count, *outages}, {*nodes, *years, *days},
+                      *wan == 0 ? std::nullopt : std::optional(*wan));
   };
 }
 

@@ -335,10 +335,9 @@ class AfterAGatewaysDiskOverflowed : public ThroughAGatewayWithoutATail {
   }
 };
 
-TEST_F(AfterAGatewaysDiskOverflowed, KnownBugAResendAtFullRateOverflowsItAgain) {
+TEST_F(AfterAGatewaysDiskOverflowed, AResendAtFullRateWorksTheFirstTimeToo) {
   world_.resend_what_alarms_ask_for();
-  const bool works_the_first_time = comes_to_show(world_.plant().store().position(), 90s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(works_the_first_time), "works_the_first_time");
+  EXPECT_TRUE(comes_to_show(world_.plant().store().position(), 90s));
 }
 
 TEST_F(AfterAGatewaysDiskOverflowed, AResendAtTheAdvisedRateWorksTheFirstTime) {

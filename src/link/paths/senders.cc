@@ -76,7 +76,10 @@ void Senders::start() {
 }
 
 Task Senders::tick() {
-  if (leads_ && paths_.size() > 1) relieve_stalled_paths();
+  if (leads_ && paths_.size() > 1) {
+    relieve_stalled_paths();
+    keep_sweeps_apart();
+  }
   std::vector<Task> stored;
   for (const auto& path : paths_) {
     if (leads_) {
@@ -104,6 +107,18 @@ void Senders::relieve_stalled_paths() {
     path.sender.follow();
     path.sender.restore(note);
     path.sender.lead();
+  }
+}
+
+// One after another, so that of two that are in step only the first waits.
+void Senders::keep_sweeps_apart() {
+  for (const auto& path : paths_) {
+    std::vector<SweepPhase> others;
+    for (const auto& other : paths_) {
+      if (other == path) continue;
+      if (const std::optional<SweepPhase> phase = other->sender.phase()) others.push_back(*phase);
+    }
+    path->sender.keep_clear_of(others);
   }
 }
 

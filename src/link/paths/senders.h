@@ -40,6 +40,7 @@ class Senders {
 
   void new_session();
   void relieve_stalled_paths();
+  void keep_sweeps_apart();
   void propose_note();
 
   Runtime& runtime_;

@@ -1,20 +1,31 @@
-// How much more often the sweep sends the young parts of the window (journal/riders.md).
+// The parts of the window, by age, and how often the sweep sends each (journal/two-sweeps.md).
 #pragma once
 
 #include <array>
+#include <cstddef>
 
 namespace weir {
 
 // The youngest `part` of what is swept, less the bands before it, leaves about this many `times` in
-// a turn: once plain, and otherwise added to shards that are older than all bands.
+// a pass: once plain, and otherwise added to shards that are older than all bands.
 struct Band {
   double part = 0;
   double times = 1;
 };
 
-// Of 8 hours, these are 8 minutes, 1 hour and 3 hours. Each further rider leaves more of the
-// longest outage to be solved at its very end.
-inline constexpr std::array<Band, 3> kBands = {{{1.0 / 60, 20}, {1.0 / 8, 6}, {3.0 / 8, 2}}};
+// Of 8 hours, these are 8 minutes, 1 hour and 3 hours.
+inline constexpr std::array<Band, 3> kBands = {{{1.0 / 60, 14}, {1.0 / 8, 6}, {3.0 / 8, 2}}};
+
+// The least share of full mixes in the repeats. They give nothing until the last packet has come,
+// but they are what makes up for lost files, and for a second outage.
+inline constexpr double kMixShareMin = 0.12;
+
+// A pass sends each band once, and leaves out this share of the layers for mixes to give. Those are
+// old ones, since a young one would hold up all that it rides on. With the fewest mixes, a pass
+// then lasts a little longer than the window takes, as the usual catch-up does.
+inline constexpr double kLeftOutShare = kMixShareMin - 0.004;
+inline constexpr double kPassShare = 1 - kLeftOutShare;
+inline constexpr double kCarrierShare = kPassShare - kBands.back().part;
 
 // How many of the youngest `lost` of so many `layers` have left, once the sweep has sent `sent`.
 double layers_swept(double lost, double layers, double sent);

@@ -5,7 +5,7 @@
 
 #include <random>
 
-#include "link/plan/forecast.h"
+#include "link/plan/sizing.h"
 #include "link/send/cursors.h"
 
 namespace weir {
@@ -89,6 +89,15 @@ TEST(Plan, TheFastestCatchUpFillsItsShareAndKeepsWholeSeals) {
   EXPECT_TRUE(forecast(Plan(budget), usual).met);
   EXPECT_EQ(budget.seal_interval(), 60s);
   EXPECT_EQ(Budget{.catch_up = 100s}.seal_interval(), 60s);
+}
+
+TEST(Plan, ACatchUpThroughANarrowWanTakesAsLongAsItsBytesDo) {
+  // This was measured to take 1,399 s.
+  const Workload usual{.bytes_per_sample = 2.23};
+  const Forecast made = forecast(Plan({.outage = 40min}), usual);
+  EXPECT_NEAR(to_seconds(catch_up_through(1e6, usual, made).value()), 1399, 140);
+  EXPECT_EQ(catch_up_through(1e9, usual, made), made.steps.back().catch_up);
+  EXPECT_EQ(catch_up_through(usual.bytes_per_s(), usual, made), std::nullopt);
 }
 
 TEST(Plan, ANarrowLinkGetsHalfTheFilesUnlessTheirNumberIsSet) {

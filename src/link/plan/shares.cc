@@ -26,14 +26,16 @@ constexpr double kHiccupShare = 1.0 / 3;
 // A small backlog waits for the hiccup carousel, so `fastest` doubles its pace within this share.
 constexpr double kCheapShare = 0.005;
 
-// The mixes' share of the repeats (journal/riders.md). After a long outage, about twice this much
-// of the backlog reaches the office all at once. That costs little beside a slow turn, so the share
-// is the root of kMixedCopies over the copies of the data that the repeats carry. The least makes
-// up for a second outage. A link with room has fewer mixes, to spare the plant's memory.
-constexpr double kMixedCopies = 9;
-constexpr double kMixShareMin = 0.18;
-constexpr double kMixShareWithRoom = 0.3;
+// The mixes' share of the repeats (journal/two-sweeps.md). That much of a long outage reaches the
+// office all at once, which costs little beside a slow turn. So on a full link the share is this
+// over the copies of the data that the repeats carry.
+constexpr double kMixedCopies = 11;
 constexpr double kMixShareMax = 0.9;
+// A link with room has fewer than a full one, to spare the plant's memory and processor.
+constexpr double kMixedCopiesWithRoom = 17;
+constexpr double kMixShareWithRoomMax = 0.3;
+// Where losses take much of a turn, the mixes are this many times what mends those.
+constexpr double kMixesForALoss = 2;
 // With fewer copies than this, the sweep would mostly bring spans from after the outage.
 constexpr double kSweptCopiesMin = 2;
 
@@ -44,9 +46,8 @@ constexpr double kListingsInATurnMin = 6;
 constexpr double kListingShare = 0.01;
 constexpr double kListedSpanBytes = kListingBytes + kProofBytes;
 
-// The window is read once in this time, or in this part of a slow turn, if `link.memory` allows.
-constexpr Duration kBatchLife = 100s;
-constexpr int kBatchesInATurn = 5;
+// Mixes take one read of the window in half a turn, or in this time, if `link.memory` allows.
+constexpr Duration kBatchLifeMin = 100s;
 
 // The unluckiest column is this many shards behind, beside what losses scatter.
 constexpr double kLayersBehind = 1;
@@ -96,6 +97,13 @@ struct Repeats {
   double cost;  // link bytes for each of the window's
 };
 
+double mix_share_with_room(const Plan& plan) {
+  const double copies = to_seconds(plan.budget.outage) / to_seconds(plan.turn);
+  return std::clamp(std::max(kMixesForALoss * plan.mending_share(plan.turn),
+                             plan.budget.fastest ? 0 : kMixedCopiesWithRoom / copies),
+                    kMixShareMin, kMixShareWithRoomMax);
+}
+
 double swept_bytes(const SealedDemand& sealed, Duration turn) {
   return std::min(sealed.outage_bytes + sealed.usual_bytes_per_s * to_seconds(turn), sealed.bytes);
 }
@@ -116,7 +124,9 @@ double share_with_live(const Plan& plan, const Demand& demand, double copy, doub
   double room = std::max(rest - wanted, rest * kLiveRepeatShare);
   if (plan.budget.loss > 0) {
     room = std::max(
-        {room, std::min(2 * live + std::min(hiccup / 2, live), rest * kTwoEchoesShareMax), live});
+        {room,
+         std::min(2 * live + std::clamp(hiccup / 2, live / 2, live), rest * kTwoEchoesShareMax),
+         live});
   }
   room = std::clamp(rest - std::min(kLeastCopies * copy, wanted), 0.0, room);
   shares.hiccup =
@@ -168,7 +178,7 @@ Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_p
   const double copy = std::min(sealed.new_bytes_per_s, sealed.usual_bytes_per_s) * labelled;
 
   // The whole window, so that even a receiver that has none of it keeps the budget.
-  const Repeats with_room(plan, sealed, plan.budget.fastest ? kMixShareMin : kMixShareWithRoom);
+  const Repeats with_room(plan, sealed, mix_share_with_room(plan));
   const double wanted = with_room.cost *
                         with_room.bytes_to_heal(sealed.core_bytes, sealed.core_bytes) /
                         to_seconds(wanted_turn(plan, sealed.history));
@@ -187,11 +197,8 @@ Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_p
   const double copies = spare * to_seconds(plan.budget.outage) / std::max(sealed.outage_bytes, 1.0);
   double mix_share = with_room.mix_share;
   if (spare < wanted) {
-    mix_share = std::clamp(std::sqrt(kMixedCopies / copies), kMixShareMin, kMixShareMax);
+    mix_share = std::clamp(kMixedCopies / copies, mix_share, kMixShareMax);
     if (copies < kSweptCopiesMin) mix_share = 1;
-  } else if (!plan.budget.fastest) {
-    const double asked = to_seconds(plan.budget.outage) / to_seconds(plan.turn);
-    mix_share = std::clamp(std::sqrt(kMixedCopies / asked), kMixShareMin, mix_share);
   }
 
   const Repeats repeats(plan, sealed, mix_share);
@@ -206,7 +213,7 @@ Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_p
   shares.can_heal = std::max(shares.turn, scaled(1s, steady_turn_s)) <= plan.useful_turn_max;
 
   // Batches are used up at different times, so on average half of each is in memory.
-  const Duration life = std::max(kBatchLife, shares.turn / kBatchesInATurn);
+  const Duration life = std::max(kBatchLifeMin, shares.turn / 2);
   const double batch_bytes =
       std::min(mix_share * shares.repeats * to_seconds(life), 2.0 * plan.budget.memory_bytes);
   shares.pace = {

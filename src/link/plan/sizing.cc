@@ -25,6 +25,10 @@ constexpr double kQueryMemory = 2e9;
 constexpr double kReplicaMemory = 330e6;
 constexpr double kReplicasPerCore = 2;  // in a catch-up, seven replicas take up to 2.5 cores
 
+// On a WAN, for each stored byte: what live spans take, and what is asked for.
+constexpr double kLiveWanBytesPerByte = 1.4;
+constexpr double kWanBytesPerByte = 3;
+
 // Of the longest outage, what waits on the receiver's disk before it is solved: the full mixes, and
 // the thin ones that come before their riders.
 double waiting_share(const Forecast& made) {
@@ -50,8 +54,6 @@ Sizing::PlantNode size_plant(const Workload& workload, const Forecast& made, con
 
 Sizing::Gateway size_gateway(const Workload& workload, const Forecast& made) {
   constexpr double kCacheDays = 30;
-  constexpr double kWanBytesPerByte =
-      3;  // live spans take 1.4, and sealed ones cross in a catch-up
   const double unsolved = made.window_bytes * waiting_share(made);
   const double cached = workload.bytes_per_s() * kCacheDays * kSecondsPerDay;
   return {.disk = (std::max(cached, made.window_bytes) + unsolved) * kDiskHeadroom,
@@ -96,6 +98,16 @@ Sizing::OfficeNode size_office(const Workload& workload, const Forecast& made, c
 }
 
 }  // namespace
+
+std::optional<Duration> catch_up_through(double wan_bytes_per_s, const Workload& workload,
+                                         const Forecast& made) {
+  const double spare = wan_bytes_per_s - kLiveWanBytesPerByte * workload.bytes_per_s();
+  if (spare <= 0) return std::nullopt;
+  const Duration on_wan = scaled(1s, made.demand.sealed.outage_bytes / spare);
+  // What the mixes give can leave the gateway only once the last of them has come.
+  return std::max({made.steps.back().catch_up, on_wan,
+                   made.shares.turn + scaled(on_wan, made.shares.pace.mix_share)});
+}
 
 Sizing size_machines(const Workload& workload, const Forecast& made, const Fleet& fleet) {
   return {.plant = size_plant(workload, made, fleet),

@@ -54,6 +54,11 @@ struct Sizing {
   double office_from_diodes = 0;     // all links
 };
 
+// How soon after the longest outage an office is current, if its gateway reaches it at this rate.
+// Empty if that is too little for the live data.
+std::optional<Duration> catch_up_through(double wan_bytes_per_s, const Workload& workload,
+                                         const Forecast& made);
+
 Sizing size_machines(const Workload& workload, const Forecast& made, const Fleet& fleet);
 
 }  // namespace weir

@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "link/outbox/resend_limit.h"
+#include "link/send/encore_feed.h"
 #include "link/send/tail_feed.h"
 #include "link/send/window_feed.h"
 #include "store/common/range.h"
@@ -41,9 +42,10 @@ struct Cursors {
   // As in the leader's KeptBudget, for the status of the other nodes.
   Duration catch_up{};
   Duration stated_catch_up{};
-  std::optional<TailFeed::Cursor> tail;  // release 0.4.0 has none
-  Duration extension{};                  // of the window, in place of a tail
-  Position core_after;                   // where the window would begin without that
+  std::optional<TailFeed::Cursor> tail;     // release 0.4.0 has none
+  Duration extension{};                     // of the window, in place of a tail
+  Position core_after;                      // where the window would begin without that
+  std::vector<EncoreFeed::Encore> encores;  // release 0.4.1 has none
 
   std::string encode() const;
   // Also takes earlier versions, after which the window is a new stream.

@@ -64,6 +64,21 @@ TEST_P(LimitedDiode, TheRateIsBackWithinSecondsOfASlowSpell) {
 INSTANTIATE_TEST_SUITE_P(Ways, LimitedDiode,
                          testing::Values(Way::folder, Way::slow_delete, Way::http, Way::ftp));
 
+TEST(BusyMachine, FillsItsLinkThoughAThirdOfItsWakeUpsAreLate) {
+  Budget budget = kHungry;
+  budget.link_share = 0.98;
+  for (const double mbit : {10, 4}) {
+    LimitedLink link(1, budget, kHungryLiveBytesPerS, Way::relay, {.mbit = mbit});
+    link.withhold(20ms);
+    link.run_for(30s);
+    const LimitedLink::Figures got = link.run_for(1min);
+    EXPECT_GT(got.mbit, 0.95 * mbit);
+    EXPECT_NEAR(got.stated_mbit, mbit, 0.1 * mbit);
+    // On a diode that is slower than configured, larger files are tried now and then.
+    EXPECT_LT(mbit == budget.link_mbit ? got.lag_p99 : got.lag_p50, 500ms);
+  }
+}
+
 TEST(LimitedPoller, OneThatIsShortOfFilesIsFilledToo) {
   const Limits limits{.mbit = 10, .files_per_s = 8, .scan = 10s};
   LimitedLink link(1, kHungry, kHungryLiveBytesPerS, Way::folder, limits);
@@ -93,6 +108,34 @@ TEST(LimitedPoller, KnownBugOneThatTakesTwoFilesASecondIsNotFilled) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(least_mbit, 8.5), "least_mbit");
 }
 
+// The age that a file must have, and the time between the diode's looks, in seconds.
+class DelayingDiode : public testing::TestWithParam<std::pair<double, double>> {};
+
+// It runs for longer than the sender remembers a visit.
+TEST_P(DelayingDiode, CostsItsDelayAndNoRate) {
+  const Limits limits{
+      .mbit = 10, .scan = from_seconds(GetParam().second), .age = from_seconds(GetParam().first)};
+  LimitedLink link(1, kHungry, kHungryLiveBytesPerS, Way::folder, limits);
+  link.run_for(1min + 3 * limits.age);
+  const LimitedLink::Figures got = link.run_for(3min);
+  EXPECT_GT(got.mbit, 0.85 * limits.mbit);
+  EXPECT_LT(got.lag_p99, limits.age + limits.scan + 1s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Ages, DelayingDiode,
+                         testing::Values(std::pair(0.5, 0), std::pair(3, 0), std::pair(3, 0.1),
+                                         std::pair(10, 0), std::pair(10, 0.5), std::pair(10, 5),
+                                         std::pair(60, 0.1)));
+
+TEST(DelayingAndSlowDiode, GetsWhatItCarries) {
+  const Limits limits{.mbit = 4, .age = 10s};
+  LimitedLink link(1, kHungry, kHungryLiveBytesPerS, Way::folder, limits);
+  link.run_for(90s);
+  const LimitedLink::Figures got = link.run_for(3min);
+  EXPECT_GT(got.mbit, 0.8 * limits.mbit);
+  EXPECT_LT(got.lag_p50, limits.age + 1s);
+}
+
 // The files that the diode takes in a second, and the seconds between its scans.
 class FewFilesInEachScan : public testing::TestWithParam<std::pair<double, double>> {};
 
@@ -109,7 +152,7 @@ TEST_P(FewFilesInEachScan, FillTheDiodeForGood) {
 
 INSTANTIATE_TEST_SUITE_P(Pollers, FewFilesInEachScan,
                          testing::Values(std::pair(8, 1), std::pair(8, 2), std::pair(4, 1.5),
-                                         std::pair(4, 3)));
+                                         std::pair(4, 3), std::pair(2, 3)));
 
 }  // namespace
 }  // namespace weir::test_link

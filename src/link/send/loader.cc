@@ -29,11 +29,12 @@ uint64_t cost_bytes(const Packet& packet) { return packet.bytes->size() + label_
 
 }  // namespace
 
-Loader::Loader(Runtime& runtime, Store& store, const Plan& plan, Cursors cursors, Duration log_time)
+Loader::Loader(Runtime& runtime, Store& store, const Plan& plan, Cursors cursors, Duration log_time,
+               double head_start)
     : runtime_(runtime),
       store_(store),
       plan_(plan),
-      schedule_(store, plan, std::move(cursors), log_time),
+      schedule_(store, plan, std::move(cursors), log_time, head_start),
       loaded_at_(runtime.now() - plan.tick) {}
 
 void Loader::advance(Duration log_time, const Dispatcher& dispatcher) {

@@ -9,7 +9,8 @@ namespace weir {
 
 class Loader {
  public:
-  Loader(Runtime& runtime, Store& store, const Plan& plan, Cursors cursors, Duration log_time);
+  Loader(Runtime& runtime, Store& store, const Plan& plan, Cursors cursors, Duration log_time,
+         double head_start);
 
   // Once a tick.
   void advance(Duration log_time, const Dispatcher& dispatcher);

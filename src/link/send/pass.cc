@@ -20,6 +20,16 @@ std::vector<SpanPtr> Pass::next_spans(size_t count_max) const {
   return spans;
 }
 
+double Pass::bytes() const {
+  // A pass of a few bytes still has its labels and a mix.
+  double bytes = 2.0 * plan_.first_column(0).width;
+  for (const SpanPtr& span : store_.spans_after(range_.after)) {
+    if (span->header().last.position > range_.last) break;
+    bytes += static_cast<double>(span->size_bytes());
+  }
+  return bytes;
+}
+
 void Pass::go_on_after(Position position) {
   sent_ = position;
   flying_.reset();

@@ -28,6 +28,8 @@ class Pass {
   // Whether most bytes of a block that is under way lie before `position`.
   bool is_mostly_before(Position position) const;
   Range range() const { return range_; }
+  // About what the whole range takes on the link.
+  double bytes() const;
   void set_rate(double bytes_per_s) { bytes_per_s_ = bytes_per_s; }
   void earn(Duration elapsed) { credit_.earn(bytes_per_s_, elapsed, plan_.arrears_max()); }
 

@@ -11,6 +11,9 @@
 
 namespace weir {
 
+// A band begins a whole number of layers before the end of the `swept` bytes.
+uint64_t start_of(const Band& band, ByteRange swept, uint64_t layer_bytes);
+
 class Riders {
  public:
   // The sweep, which covers `swept`, has come to this layer.

@@ -41,11 +41,16 @@ constexpr Duration kUnreadRememberedFor = 1h;
 // Of what live data leaves. A first pass goes before the repeats, and a second one mostly after.
 constexpr double kFirstPassShare = 0.9;
 constexpr double kSecondPassShare = 0.3;
+// Encores have only what the repeats leave. But `fastest` leaves nothing, though it could.
+constexpr double kEncoreShareOfFastest = 1.0 / 8;
 
 // The window counts as slower than planned only if it sends less than this of what is due. So
 // that a few packets prove nothing, this many are added to both sums.
 constexpr double kPaceTolerated = 0.9;
 constexpr double kPacketsToJudge = 250;
+
+// The faster of two sweeps sends this much more of mixes, at most, to stay clear of the slower.
+constexpr double kTurnsAlike = 1.15;
 
 // A new leader's first guess: the rate since the newest sealed span began.
 double recent_bytes_per_s(const Store& store, Duration log_time) {
@@ -59,12 +64,14 @@ double recent_bytes_per_s(const Store& store, Duration log_time) {
 
 }  // namespace
 
-Schedule::Schedule(const Store& store, const Plan& plan, Cursors cursors, Duration log_time)
+Schedule::Schedule(const Store& store, const Plan& plan, Cursors cursors, Duration log_time,
+                   double head_start)
     : store_(store),
       plan_(plan),
       live_(plan),
-      window_(plan, cursors.window),
+      window_(plan, cursors.window, head_start),
       tail_(store, plan, cursors.tail.value_or(TailFeed::Cursor{cursors.window_after})),
+      encores_(store, plan, std::move(cursors.encores)),
       resends_(std::move(cursors.resends)),
       taken_(std::min(cursors.sent, store.applied().position)),
       counted_(store.applied().position),
@@ -126,7 +133,8 @@ void Schedule::advance(Duration log_time, bool flowing, double capacity_bytes_pe
   if (backlog_ && backlog_->finished()) backlog_.reset();
   // A long step means that this process was not running.
   const bool missed_ticks = now_ - before > std::max<Duration>(4 * plan_.tick, 1s);
-  if (!flowing || backlog_ || resend_starves_ || missed_ticks) {
+  is_paused_ = !flowing || backlog_ || resend_starves_ || missed_ticks;
+  if (is_paused_) {
     clock_.pause(before, now_);
   } else {
     packets_due_ += shares_.pace.bytes_per_s * to_seconds(now_ - before) / window_.shard_bytes();
@@ -157,6 +165,7 @@ void Schedule::earn_next_file(Duration since_last, Duration interval,
       {.echoes = shares_.echoes, .echo = shares_.echo, .hiccup = shares_.hiccup + hiccup_surplus_},
       earned);
   tail_.earn(earned);
+  encores_.earn(earned);
   const double planned = repeatable(capacity_bytes_per_s_);
   const double spare = repeatable(kSurplus * allowance_bytes_per_s) - planned;
   window_.earn(!resend_ && is_short() ? hastened(1 + spare / shares_.pace.bytes_per_s) : earned);
@@ -204,8 +213,14 @@ void Schedule::replan(double capacity_bytes_per_s) {
   const double resend_max = std::min(tend_resends(), kFirstPassShare * spare);
   const double resend_min =
       is_on_first_pass() ? resend_max : std::min(resend_max, kSecondPassShare * spare);
-  const Shares before = std::exchange(
-      shares_, share_out(plan_, demand, repeatable(capacity_bytes_per_s - resend_min)));
+  const double encore_max = is_resending() ? 0 : encores_.tend(live_bytes_per_s_);
+  const bool is_ahead = plan_.budget.fastest && shares_.turn < plan_.turn * 3 / 4;
+  const double encore_min = is_ahead ? std::min(encore_max, kEncoreShareOfFastest * spare) : 0;
+  const double repeats_max = encore_min > 0 ? repeatable(capacity_bytes_per_s) - encore_min
+                                            : repeatable(capacity_bytes_per_s - resend_min);
+  const Shares before = std::exchange(shares_, share_out(plan_, demand, repeats_max));
+  encores_.set_rate(std::min(encore_min + std::max(repeats_max - shares_.total, 0.0), encore_max),
+                    is_resending() || is_paused_ ? 0s : elapsed);
   if (elapsed > Duration{}) {
     const auto grown = [&](double rate) {
       return rate + kLiveRepeatGrowth * std::max(rate, live_bytes_per_s_);
@@ -259,6 +274,25 @@ void Schedule::follow_turn(Duration elapsed) {
   if (resend_) return;
   extension_ = std::clamp(extension_ + (shares_.extends_window() ? elapsed : -elapsed), {},
                           plan_.extension_max());
+}
+
+std::optional<SweepPhase> Schedule::phase() const {
+  std::optional<SweepPhase> phase = is_paused_ ? std::nullopt : window_.phase();
+  if (phase) phase->turn = kept_turn_;
+  return phase;
+}
+
+void Schedule::keep_clear_of(std::span<const SweepPhase> others) {
+  const std::optional<SweepPhase> own = phase();
+  std::vector<SweepPhase::Parts> alike;
+  for (const SweepPhase& other : others) {
+    if (own && other.stream == own->stream && other.layer_bytes == own->layer_bytes &&
+        other.run_bytes == own->run_bytes &&
+        std::max(other.turn, own->turn) <= scaled(std::min(other.turn, own->turn), kTurnsAlike)) {
+      alike.push_back(other.parts);
+    }
+  }
+  window_.keep_clear_of(alike);
 }
 
 double Schedule::stretch() const { return plan_.stretch(kept_turn_); }
@@ -331,14 +365,7 @@ double Schedule::tend_resends() {
   if (resends_.empty()) retry_unread();
   if (resends_.empty()) return 0;
   if (!resend_) resend_.emplace(store_, plan_, resends_.front());
-  double bytes = 0;
-  for (const SpanPtr& span : store_.spans_after(resend_->range().after)) {
-    if (span->header().last.position > resend_->range().last) break;
-    bytes += static_cast<double>(span->size_bytes());
-  }
-  // A pass of a few bytes still has its labels and a mix.
-  bytes += 2.0 * plan_.first_column(0).width;
-  return bytes / to_seconds(is_on_first_pass() ? kResendPassMin : kLastResendPassMin);
+  return resend_->bytes() / to_seconds(is_on_first_pass() ? kResendPassMin : kLastResendPassMin);
 }
 
 bool Schedule::is_on_first_pass() const {
@@ -365,6 +392,7 @@ std::optional<SliceOrder> Schedule::next_sealed(bool may_mix) {
     order = resend_->next(may_mix);
   }
   if (!order && tail_.owed_s() > std::max(window_.owed_s(), 0.0)) order = tail_.next(may_mix);
+  if (!order && encores_.owed_s() > std::max(window_.owed_s(), 0.0)) order = encores_.next(may_mix);
   if (!order && window_.owed_s() > 0) {
     order = backlog_ ? window_.next_of_first_flight() : window_.next(may_mix);
     packets_sent_ =
@@ -424,7 +452,8 @@ Cursors Schedule::cursors() const {
                   .resends = resends_,
                   .tail = tail_.cursor(),
                   .extension = extension_,
-                  .core_after = core_after_};
+                  .core_after = core_after_,
+                  .encores = encores_.encores()};
   if (resend_) cursors.resends.front().after = resend_->sent();
   return cursors;
 }

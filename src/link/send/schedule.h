@@ -10,8 +10,9 @@ namespace weir {
 
 class Schedule {
  public:
-  // Goes on from an earlier sender's `cursors`.
-  Schedule(const Store& store, const Plan& plan, Cursors cursors, Duration log_time);
+  // Goes on from an earlier sender's `cursors`. See Sweep for `head_start`.
+  Schedule(const Store& store, const Plan& plan, Cursors cursors, Duration log_time,
+           double head_start);
 
   // Queues the spans that the store has gained. Call it before they can be sealed away.
   void take_new_spans();
@@ -29,8 +30,15 @@ class Schedule {
   // The sealed packets that are due, up to about `bytes_max`.
   std::vector<SliceOrder> order_sealed(uint64_t bytes_max, bool may_mix);
 
+  // Empty while the repeats stand still.
+  std::optional<SweepPhase> phase() const;
+  // Keeps the sweep apart from those of the other diodes that go at its own pace.
+  void keep_clear_of(std::span<const SweepPhase> others);
+
   // `refused` if too many wait already.
   Status resend(Range range);
+  // As in EncoreFeed.
+  void add_encores(Range range, double bytes_per_s) { encores_.add(range, bytes_per_s); }
   // A resend has passed over this span. It is sent once it may be readable again.
   void note_unread(const SpanPtr& span);
   bool is_resending() const { return !resends_.empty(); }
@@ -89,11 +97,13 @@ class Schedule {
   LiveFeed live_;
   WindowFeed window_;
   TailFeed tail_;
+  EncoreFeed encores_;
   std::optional<Pass> backlog_;
   NewSpans new_spans_ = NewSpans::live_and_sealed;
   std::optional<Pass> resend_;  // the first of `resends_`
   std::vector<Range> resends_;
   std::map<Range, Unread> unread_;
+  bool is_paused_ = false;       // as the window's clock was in the last tick
   bool resend_starves_ = false;  // it, or its limit, leaves the repeats too little room
   Position taken_;               // all up to here has been sent or queued
   Position counted_;             // in `new_live_bytes_`

@@ -138,6 +138,7 @@ Task Sender::State::tick_leading() {
   const Moment asked = this_moment();
   Task stored = lifetime.guard([this, asked, asked_in = session] {
     if (asked_in != session) return;
+    dispatcher.note_ready();
     if (!complete_at || asked.log_time >= complete_at->log_time) complete_at = asked;
     span_awaited = false;
     send_owed_file();
@@ -174,6 +175,9 @@ void Sender::State::send(Cargo cargo) {
   if (loader) manifest.tail_after = loader->schedule().tail_after();
   if (manifest.tail_after) manifest.tail_turn = plan.tail_turn();
   manifest.resending = now.resends;
+  for (const EncoreFeed::Encore& encore : now.encores) {
+    if (now.resends.empty()) manifest.resending.push_back(encore.range);
+  }
   list_new_seals();
   manifest.seals = seals;
   manifest.budget = kept_budget();
@@ -200,7 +204,8 @@ void Sender::State::note() {
   // has ended too. A new leader then only goes on from an earlier place in the tail.
   const Position head = store.applied().position;
   const auto is_busy = [&](const Cursors& cursors) {
-    return std::min(cursors.sent, cursors.window_after) < head || !cursors.resends.empty();
+    return std::min(cursors.sent, cursors.window_after) < head || !cursors.resends.empty() ||
+           !cursors.encores.empty();
   };
   if (is_busy(now) || is_busy(noted) || (noted.needed_after() < head && now.needed_after() >= head))
     host.note(now.encode());
@@ -320,7 +325,7 @@ void Sender::lead() {
   State& state = *state_;
   state.resend_limit = state.noted.resend_limit;
   state.loader = std::make_unique<Loader>(state.runtime, state.store, state.plan, state.noted,
-                                          state.host.log_time());
+                                          state.host.log_time(), 1.0 * state.link / state.links);
   state.new_session();
 }
 
@@ -343,10 +348,20 @@ Result<Range> Sender::resend(std::string_view code, std::optional<double> mbit) 
   state_->resend_limit.begin(
       {range, mbit ? std::optional(*mbit * 1e6 / 8) : std::nullopt, state_->host.log_time()},
       state_->plan.budget.link_bytes_per_s(), live_bytes_per_s);
+  state_->loader->schedule().add_encores(
+      range, state_->resend_limit.bytes_per_s().value_or(state_->plan.budget.link_bytes_per_s()));
   state_->store.pin_after(
       state_->host.pin_for(std::min(state_->noted.needed_after(), range.after)));
   state_->note();
   return range;
+}
+
+std::optional<SweepPhase> Sender::phase() const {
+  return state_->loader ? state_->loader->schedule().phase() : std::nullopt;
+}
+
+void Sender::keep_clear_of(std::span<const SweepPhase> others) {
+  if (state_->loader) state_->loader->schedule().keep_clear_of(others);
 }
 
 bool Sender::outbox_writable() const { return state_->dispatcher.writable(); }

@@ -14,6 +14,7 @@
 #include "link/format/manifest.h"
 #include "link/outbox/outbox.h"
 #include "link/plan/budget.h"
+#include "link/send/sweep_phase.h"
 #include "store/plant_store.h"
 
 namespace weir {
@@ -99,6 +100,10 @@ class Sender {
   // a mistyped code or another chain's; `not_found` if nothing is left of the range.
   // Until it is over, the link stays below `mbit` (resend_limit.h).
   Result<Range> resend(std::string_view code, std::optional<double> mbit = {});
+
+  // For the senders of several diodes, once a tick: see Schedule.
+  std::optional<SweepPhase> phase() const;
+  void keep_clear_of(std::span<const SweepPhase> others);
 
   bool outbox_writable() const;
   SenderStats stats() const;

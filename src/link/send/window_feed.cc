@@ -3,17 +3,17 @@
 #include <bit>
 #include <ranges>
 
+#include "base/wall.h"
+
 namespace weir {
 namespace {
 
 constexpr Duration kRetryAfterMax = 10s;
 constexpr int kSealsRemembered = 4;
-// The sweep sends a run of layers out of every so many, and then the runs that follow those. So it
-// gives any outage its share, and takes as much from each column as from any other.
-constexpr uint64_t kSweepStride = 32;
 // A run should hold whole spans, which the office can store as they come. But the longer it is, the
 // longer a short outage may have to wait for its next one.
 constexpr uint64_t kSpansInARun = 2;
+constexpr uint64_t kLayersInARunMax = 8;
 // The columns' order moves after this many rounds, or a link that fails once a round would always
 // lose the same ones.
 constexpr uint64_t kRoundsInOneOrder = 16;
@@ -26,13 +26,22 @@ constexpr uint64_t kOffsetMax = uint64_t{1} << 59;
 uint64_t run_bytes(const Stream& stream, uint64_t layer_bytes, uint64_t present) {
   const uint64_t wanted = kSpansInARun * stream.extent().size() / (stream.spans.size() + 1);
   const auto near = [&](uint64_t bytes) {
-    return std::clamp(std::bit_floor(bytes), layer_bytes, kSweepStride / 4 * layer_bytes);
+    return std::clamp(std::bit_floor(bytes), layer_bytes, kLayersInARunMax * layer_bytes);
   };
   return present == near(wanted / 3 * 4) || present == near(wanted / 4 * 3) ? present
                                                                             : near(wanted);
 }
 
 }  // namespace
+
+WindowFeed::WindowFeed(const Plan& plan, const Cursor& cursor, double head_start)
+    : plan_(plan),
+      cursor_(cursor),
+      sweep_(
+          {{cursor.youngest,
+            cursor.young,
+            {cursor.swept, -add_saturating(cursor.youngest.owed_bytes, cursor.young.owed_bytes)}}},
+          head_start) {}
 
 // Empty if these spans do not fit the places that the stream has given out.
 std::optional<Stream::Spans> WindowFeed::continued(const std::vector<SpanPtr>& window,
@@ -192,46 +201,43 @@ std::optional<SliceOrder> WindowFeed::repeat(bool may_mix) {
   const ByteRange swept = mixed == flown ? flown.within({sweep_from_, flown.to}) : flown;
   const double share = mixed == flown ? pace_.mix_share : pace_.mix_share / 4;
   const bool mixes = may_mix && !mixed.empty() && (mix_due_ >= 0 || swept.empty());
-  SliceOrder order = mixes ? mix(mixed) : sweep(swept.empty() ? flown : swept);
+  SliceOrder order = mixes ? mix(mixed) : sweep(swept.empty() ? flown : swept, share);
   mix_due_ += (share - (mixes ? 1 : 0)) * order.slice.size_bytes();
   mix_due_ = std::clamp<double>(mix_due_, -1.0 * first_column_.width, first_column_.layer_bytes);
   return order;
 }
 
-SliceOrder WindowFeed::sweep(ByteRange bytes) {
-  const uint64_t stride = kSweepStride * first_column_.layer_bytes;
-  const uint64_t run = cursor_.run_bytes;
-  uint64_t& at = cursor_.swept;
-  while (at < bytes.from || at >= bytes.to) {
-    const uint64_t run_start = at - at % run;
-    if (at < bytes.from && bytes.from < run_start + run) break;
-    const uint64_t phase = (run_start + (at >= bytes.to ? run : 0)) % stride;
-    at = bytes.from - bytes.from % stride + phase;
-    if (at + run <= bytes.from) at += stride;
-  }
-  SliceOrder order = SliceOrder::plain(stream_, std::max(at, bytes.from), first_column_.width);
-  at = order.slice.extent.to;
-  if (readable_from_ == 0) order = with_riders(std::move(order), bytes);
-  if (order.slice.is_thin()) at = order.slice.column.shard(order.slice.layers.front()).to;
-  if (at % run == 0) at += stride - run;
+SliceOrder WindowFeed::sweep(ByteRange bytes, double mix_share) {
+  const ByteRange next =
+      sweep_.next({bytes, first_column_.layer_bytes, cursor_.run_bytes, mix_share});
+  SliceOrder order = SliceOrder::plain(stream_, next.from, first_column_.width);
+  order.slice.extent = order.slice.extent.within(next);
+  if (readable_from_ == 0) order = with_riders(std::move(order));
+  sweep_.sent_until(next.from + order.slice.size_bytes());
+  const auto [youngest, young, old] = sweep_.places();
+  cursor_.youngest = youngest;
+  cursor_.young = young;
+  cursor_.swept = old.offset;
   return order;
 }
 
+std::optional<SweepPhase> WindowFeed::phase() const {
+  const std::optional<SweepPhase::Parts> parts = sweep_.phase();
+  if (!parts || pace_.mix_share == 1) return std::nullopt;
+  return SweepPhase{*parts, cursor_.stream, cursor_.layer_bytes, cursor_.run_bytes};
+}
+
 // A thin mix of the whole shard that `plain` begins, if any riders are due.
-SliceOrder WindowFeed::with_riders(SliceOrder plain, ByteRange bytes) {
+SliceOrder WindowFeed::with_riders(SliceOrder plain) {
   const uint64_t offset = plain.slice.extent.from;
   const auto& [layer_bytes, start, width] = first_column_;
   const uint64_t layer = offset / layer_bytes;
-  if (const ByteRange own{layer * layer_bytes, (layer + 1) * layer_bytes};
-      std::exchange(ridden_, own) != own) {
-    riders_.begin_layer(layer, layer_bytes, bytes);
-  }
   if (offset % width != 0) return plain;
   const StreamColumn column{layer_bytes, offset % layer_bytes, width};
   Slice slice{.stream = stream_->id,
               .extent = flown_extent(),
               .column = column,
-              .layers = riders_.in(column)};
+              .layers = sweep_.riders_in(column)};
   slice.layers.insert(slice.layers.begin(), layer);
   for (const auto& span : stream_->spans_in(column.shard(layer))) {
     if (span->extent().from >= offset) slice.spans.push_back(span->placed());

@@ -8,8 +8,8 @@
 
 #include "link/plan/credit.h"
 #include "link/plan/shares.h"
-#include "link/send/riders.h"
 #include "link/send/slicer.h"
+#include "link/send/sweep.h"
 
 namespace weir {
 
@@ -23,17 +23,21 @@ class WindowFeed {
     Position after;             // the span that follows this position
     uint64_t offset = 0;        // begins here in the stream
     uint64_t layer_bytes = 0;
-    uint64_t swept = 0;        // the offset of the sweep's next byte
+    uint64_t swept = 0;        // the offset of the sweep's next old byte
     uint64_t mixed_bytes = 0;  // a running total, which gives the next column
     // The offsets of the next spans to list: among all, and among the youngest.
     uint64_t listed = 0;
     uint64_t listed_young = 0;
     uint64_t run_bytes = 0;  // that the sweep sends in order
+    // Its other parts. The old one is owed what these are not.
+    Sweep::Place youngest;
+    Sweep::Place young;
   };
   // How much sending there has been since a log time.
   using Age = std::function<Duration(Duration)>;
 
-  WindowFeed(const Plan& plan, const Cursor& cursor) : plan_(plan), cursor_(cursor) {}
+  // See Sweep for `head_start`.
+  WindowFeed(const Plan& plan, const Cursor& cursor, double head_start = 0);
 
   // Takes the sealed spans of the window, oldest first. One that the store has repaired, or that
   // could not be read a while ago, is verified afresh.
@@ -57,6 +61,13 @@ class WindowFeed {
   std::optional<SliceOrder> next(bool may_mix);
   std::optional<SliceOrder> next_of_first_flight() { return pay_for(fly()); }
 
+  // Without the turn. Empty until it has swept anything.
+  std::optional<SweepPhase> phase() const;
+  // As in Sweep.
+  void keep_clear_of(std::span<const SweepPhase::Parts> others) {
+    mix_due_ += sweep_.keep_clear_of(others);
+  }
+
   uint32_t shard_bytes() const { return first_column_.width; }
   const Cursor& cursor() const { return cursor_; }
 
@@ -67,8 +78,8 @@ class WindowFeed {
   std::optional<SliceOrder> pay_for(std::optional<SliceOrder> order);
   std::optional<SliceOrder> fly();
   std::optional<SliceOrder> repeat(bool may_mix);
-  SliceOrder sweep(ByteRange bytes);
-  SliceOrder with_riders(SliceOrder plain, ByteRange bytes);
+  SliceOrder sweep(ByteRange bytes, double mix_share);
+  SliceOrder with_riders(SliceOrder plain);
   SliceOrder mix(ByteRange bytes);
 
   const Plan& plan_;
@@ -82,8 +93,7 @@ class WindowFeed {
 
   SealedPace pace_;
   uint64_t sweep_from_ = 0;
-  Riders riders_;
-  ByteRange ridden_;  // the layer that they were chosen for
+  Sweep sweep_;
   Credit credit_;
   // In bytes, what each is behind its share.
   double flight_due_ = 0;

@@ -1,0 +1,24 @@
+# One call for a resend
+
+## The problem
+
+A resend went at the link's rate, twice. An office that is slower drops what it has no room for, and the chain halted again. In a trial with an office of half the link's rate, each plant had to be telephoned two or three times.
+
+## The options
+
+| Option | |
+|---|---|
+| Put the office's rate into the code | The office does not know it before the resend has begun, and 14 plants share it. The code would also be longer |
+| Go on at the link's rate until told to stop | Each pass gives the office one spool more, so a spool of a tenth takes ten passes, and somebody must call again to end it |
+| **Go on at falling rates** | Chosen |
+
+The passes that follow are called encores. They have a quarter of the resend's rate, then an eighth, and so on. The first that the office can follow has at least half of the office's rate, and all before it take no longer together.
+So the whole takes at most about four times what that office needs. They end at a 64th of the link, or at the rate of the live data, below which no office could catch up.
+
+In virtual time, with a way behind the diode that drops all beyond 12% of the link, one order heals in 9.3 times the backlog's time on that way. That is over four because the usual repeats take half of it.
+
+## Details that took thought
+
+- **Encores have only spare capacity,** so that the stated catch-up holds. With `fastest` nothing is spare, so they take an eighth while the turn is well within the budget.
+- **The manifest lists them,** or the office would ask for a second call as soon as the second pass had ended. Their range does not move there. So the office's patience runs on, and a gap that stands still raises `gap_overdue` as before.
+- **They pin no files.** The slowest encore of 21 days lasts for days, and must not fill a plant's disk.
