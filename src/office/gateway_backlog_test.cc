@@ -185,11 +185,17 @@ class TwoChainsThroughAGateway : public ThroughAGateway {
 };
 
 TEST_F(TwoChainsThroughAGateway, ABackFillAtOneDelaysNotTheOther) {
-  for (int second = 0; second < 20; ++second) {
+  const auto run_a_second = [&] {
     world_.run_for(1s);
-    ASSERT_LT(world_.chain("s02").report.lag.value_or(1h), 3s);
-    ASSERT_NE(world_.chain().report.state, ChainState::silent);
-  }
+    EXPECT_LT(world_.chain("s02").report.lag.value_or(1h), 3s);
+    EXPECT_NE(world_.chain().report.state, ChainState::silent);
+  };
+  for (int second = 0; second < 20; ++second) run_a_second();
+  // What is left takes half a minute on the WAN, of which live data and heads have a tenth.
+  const Position head = world_.plant().store().applied().position;
+  const double left_s = static_cast<double>(waiting_bytes()) / (0.9 * gateway_.wan().bytes_per_s);
+  for (int second = 0; second < left_s && world_.chain().applied < head; ++second) run_a_second();
+  ASSERT_GE(world_.chain().applied, head);
   EXPECT_TRUE(world_.catches_up());
 }
 
