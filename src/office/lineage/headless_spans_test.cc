@@ -158,6 +158,9 @@ TEST_F(HeadlessSpans, AHeadInAGapThatWasGivenUpIsKnownByItsElectionToHaveParted)
   ASSERT_TRUE(world.reaches(ChainState::halted));
   ASSERT_TRUE(world.eventually([&] { return rule(world, "new-lineage", "needless-loss").ok(); }));
   ASSERT_TRUE(world.catches_up());
+  // Two replicas are enough for a read, and this one may be the third.
+  const Position written = world.plant().store().applied().position;
+  ASSERT_TRUE(world.eventually([&] { return replica().store().applied().position >= written; }));
   const Position parted = replica().store().breaks().at(0).old_last + 10;
   const PlantStore& plant = world.plant().store();
   Descent rival{plant.lineage(), plant.epochs(), {parted + 10, 1}};
