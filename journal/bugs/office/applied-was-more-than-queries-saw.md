@@ -17,3 +17,5 @@ An independent test of the fix found that a node which hears too few replicas st
 Now every replica that is not heard counts with its last report, so `applied` goes by what reads have shown. That makes it up to a second old while a node is down, which its definition allows. `EarlierReadsStatus.ItAllowsForOneThatGotStuckUnheard` failed before, and tries each moment between two trial reads.
 
 **Tests.** `EarlierReadWithoutWitnesses.TheStatusCountsNoConfirmationThatWasLost`, `NorDoesItPassOverAStuckReplicaWhoseReportIsLate` and `NorAtANodeThatIsCutOffFromBoth`.
+
+**Found in that fix.** Beside a dead replica, `applied` took up to a second to show that a stuck one had caught up: `StatusBesideAStuckReplica.IsLiveAsSoonAsItHasCaughtUp`. For ten seconds after such a catch-up, the two now try a read every 0.2 s.

@@ -8,8 +8,22 @@ namespace {
 constexpr Duration kCompareEvery = 1s;
 // The status then goes by what reads have shown (status/as_read.h).
 constexpr Duration kCompareBesideALaggardEvery = 500ms;
+// So it does while a replica is down, and must soon show that the other has caught up.
+constexpr Duration kCompareAfterACatchUpEvery = 200ms;
 constexpr Duration kCompareWhileCalmEvery = 3s;
 constexpr Duration kForGoodAfter = 3 * kCompareEvery;
+
+bool has_just_caught_up_without_a_third(const PeerProgress& peers) {
+  bool one_is_down = false;
+  bool one_has_trailed = false;
+  for (const NodeName& node : peers.placement.replicas) {
+    const ReplicaReport* report = peers.report_of(node);
+    if (report != nullptr && !report->chain.gaps.empty()) return false;
+    one_is_down |= report == nullptr;
+    one_has_trailed |= report != nullptr && report->trails;
+  }
+  return one_is_down && one_has_trailed;
+}
 
 }  // namespace
 
@@ -31,8 +45,10 @@ bool Dissent::leads_a_laggard() const {
 
 void Dissent::tick(Duration now) {
   const Duration waited = now - compared_at_;
-  const bool due = waited >= kCompareWhileCalmEvery || (waited >= kCompareEvery && !is_calm()) ||
-                   (waited >= kCompareBesideALaggardEvery && leads_a_laggard());
+  const bool due =
+      waited >= kCompareWhileCalmEvery || (waited >= kCompareEvery && !is_calm()) ||
+      (waited >= kCompareBesideALaggardEvery && leads_a_laggard()) ||
+      (waited >= kCompareAfterACatchUpEvery && has_just_caught_up_without_a_third(peers_));
   if (due && peers_.placement.is_replica(peers_.self)) {
     compared_at_ = now;
     reads_.try_a_read();
