@@ -40,6 +40,9 @@ All ran on a machine of 32 cores that other work kept at a load of 50 to 180, wh
 
 At a load of 180, the link carried 880 to 929 Mbit/s beside 908 to 951 for 0.4.1, which answered sooner and then did the work twice.
 
+With the sender's two sweeps (6491f98b), the chain was current after 8.2 to 8.5 s, for a bound of 7.4. The gateway took 6.0 and 6.9 CPU-s a GB, and read 3.6 bytes for each. An office node without one, in a single run, wrote 1.6 and read 4.9.
+So that schedule costs the solver about 0.7 more bytes read. We did not trace why.
+
 Each change by itself, switched off in two runs beside the whole:
 
 | Change | Gain |
@@ -61,9 +64,9 @@ Each change by itself, switched off in two runs beside the whole:
 
 In a profile of 8.0 CPU-s a GB, writing files took 2.3, of which 1.7 was this virtual machine's first touch of a page. Receiving under TLS took 1.6, sending to the office about 1.7, SHA-256 0.6, and products 0.6.
 
-1. Let the door skip its pass over a span for which `FolderShelf::digest_of` equals the proof's digest. That is 1.0 of the landing node's reads, and only then does hashing on the way pay. The store's own check is 1.1 more, and with both gone the aim of 2.8 is met but for the reads of sending.
+1. Let the door skip its pass over a span for which `FolderShelf::digest_of` equals the proof's digest. That is 1.0 of the landing node's reads, and only then does hashing on the way pay. The store's own check is 1.1 more. With both gone, 2.8 would be left before the reads of sending.
 2. A gateway of its own gains only reads from that hashing. If a run at full size shows its cache in memory, check by XXH3 there, and save 0.4 CPU-s a GB.
-3. Measure the buffers on a quiet machine, over a link that brings only repeats. Delete them if they gain nothing there.
+3. Measure the uploads' buffers on a quiet machine, over a link that brings only repeats. [The sender](busy-sender.md) uses the same pool.
 4. Fewer mixes cut the products and the spool in proportion.
 
 A backlog with room for under half of it, on a link without a tail, still waits. No receiver can mend that: an old shard comes only in sums with young ones, which would all have to be kept. The sender would have to send each old layer plain now and then.
