@@ -24,11 +24,13 @@ The directory's leader widens that seam for `beside`. `before` is a dismissal an
 
 None of the rejected options was built.
 
-**One comparison of stamps remains, and it only refuses.** An operator who knows of a restore says `after`, but the chain may have the restored plant already, with the old plant's late files as the other history.
+**Stamps are still compared, but only to refuse.** An operator who knows of a restore says `after`, but the chain may have the restored plant already, with the old plant's late files as the other history.
 So if the other's newest file is stamped before the chain's last write, the ruling names the risk `late-files`. A plant that was reverted with its clock now needs that acceptance too.
 
 **`--until` keeps a late ruling from widening the seam.** Without it, all that the surviving plant saved until the ruling loses. Its time is compared only with that plant's own stamps.
 It is stored in the field that 0.4.1 used for its estimate, so the store did not change, and older rulings read as they did.
+
+**A seam ends at the newest head that was heard,** so `beside` names the risk `unheard-writes` until that head reaches the declared time ([the bug](bugs/forks/beside-let-unheard-writes-win.md)). That too only refuses.
 
 **Admissions** list the runs of different histories by their stamps. That is a draft: the refusal shows the order and says which wins, and `--only` gives another.
 

@@ -105,6 +105,8 @@ void Chain::rule(const office::ChainReport& report) {
   // The operator knows that the plant is running. That excuses no loss.
   office::OfficeCommand sure = command;
   if (risks.find("late-files") != std::string::npos) sure.arguments["accept"] += ",late-files";
+  if (!shown_.has_right_clocks() && risks.find("unheard-writes") != std::string::npos)
+    sure.arguments["accept"] += ",unheard-writes";
   const Status outcome = order(sure);
   const bool is_first = !absl::IsFailedPrecondition(outcome) && !std::exchange(has_ruled_, true);
   if (is_first && outcome.ok() && command.verb == "new-lineage" &&

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/wall.h"
 #include "office/cluster/requests.h"
 #include "office/control/declared_order.h"
 #include "office/control/history_names.h"
@@ -14,6 +15,8 @@ namespace weir::office {
 namespace {
 
 constexpr size_t kDiscardsRemembered = 1024;
+// A running plant's head takes no longer than this to reach the directory's leader.
+constexpr Duration kHeadIsCurrentFor = 3s;
 
 std::string argument(const OfficeCommand& command, const std::string& name) {
   const auto found = command.arguments.find(name);
@@ -174,6 +177,15 @@ Status ask_for_the_order(const std::string& name, const Successor& successor,
 Result<std::string> rule_on_late_history(OfficeCommand command, const Descent& late,
                                          const Witnesses& witnesses, int64_t wall_ns,
                                          SourceRecord& source) {
+  const auto has_a_third = [](const ReplicaReport* one) {
+    return !one->further_successors.empty();
+  };
+  if (std::ranges::any_of(witnesses, has_a_third)) {
+    return refused(
+        "{} has more than two histories, so --order before does not say which one to admit. Use "
+        "dismiss-fork, and then admit, which lists their runs and takes --only",
+        argument(command, "source"));
+  }
   const Choice* own = choice_against(late, witnesses);
   command.arguments["keep"] = own != nullptr ? name_of(*own) : "";
   const std::set<uint64_t> retired_before = source.retired_epochs;
@@ -181,10 +193,32 @@ Result<std::string> rule_on_late_history(OfficeCommand command, const Descent& l
   const std::string reason = argument(command, "reason");
   source.due_admission = {{.wall_ns = wall_ns, .actor = command.actor, .reason = reason}, {}};
   for (const Tip& tip : source.path.set_aside) {
-    if (!retired_before.contains(tip.epoch)) source.due_admission->epochs.insert(tip.epoch);
+    const bool is_late = tip.epoch == newest_epoch(late) ||
+                         std::ranges::count(late.epochs, tip.epoch, &Epoch::id) > 0;
+    if (is_late && !retired_before.contains(tip.epoch))
+      source.due_admission->epochs.insert(tip.epoch);
   }
   return fmt::format("{} has the new history already, and will admit the old one: {}",
                      argument(command, "source"), reason);
+}
+
+// A seam ends no later than the newest head that was heard (`seam_as_declared`). So that head must
+// reach as far as the operator says that the two plants ran side by side.
+std::optional<Risk> risk_of_a_short_seam(const DeclaredOrder& declared, const Successor& successor,
+                                         int64_t wall_ns) {
+  if (!successor.rival || declared.order != Order::beside) return std::nullopt;
+  const Boundary& head = successor.rival->head;
+  const int64_t heard_through_ns =
+      add_saturating(head.wall_ns, std::max(successor.facts.log_time - head.log_time, 0ns).count());
+  // A fast clock could hide a silence.
+  const bool is_current = heard_through_ns >= wall_ns - kHeadIsCurrentFor.count() &&
+                          successor.silent_for.value_or(Duration::max()) <= kHeadIsCurrentFor;
+  if (declared.until_ns ? heard_through_ns >= *declared.until_ns : is_current) return std::nullopt;
+  return Risk{"unheard-writes",
+              fmt::format("the other plant has been heard only up to {} of its clock. What it "
+                          "has saved since would replace the chain's samples with no conflict. "
+                          "Wait for its files, or give an --until that is no later",
+                          format_wall(heard_through_ns))};
 }
 
 std::vector<Risk> risks_of(const std::vector<Admission>& runs, const Witnesses& witnesses,
@@ -290,6 +324,8 @@ Result<std::string> rule_new_lineage(const OfficeCommand& command, const Witness
         name, name_of_history(*successor->rival));
   }
   std::vector<Risk> risks = risks_of(*successor, name);
+  if (std::optional<Risk> risk = risk_of_a_short_seam(declared, *successor, wall_ns))
+    risks.push_back(*std::move(risk));
   if (witnesses.size() < source.placement.replicas.size()) {
     risks.push_back({"absent-replica",
                      fmt::format("a replica of {} is down, gated or stuck, and may have data that "

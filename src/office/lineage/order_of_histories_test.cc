@@ -6,6 +6,7 @@ namespace weir::office {
 namespace {
 
 using testing::HasSubstr;
+using Arguments = std::map<std::string, std::string>;
 
 // Both plants write one sample again and again.
 class OrderOfHistories : public LostPlant {
@@ -41,6 +42,26 @@ class OrderOfHistories : public LostPlant {
 
   bool comes_to_be_ruled(const std::string& order) {
     return world.eventually([&] { return rule(world, "new-lineage", order, "order").ok(); }, 40s);
+  }
+
+  Status rule_with(Arguments arguments) {
+    arguments.insert(kRuling.begin(), kRuling.end());
+    return world.run("new-lineage", arguments).status();
+  }
+
+  // The other plant goes on saving while its files are held up.
+  void expect_a_ruling_to_wait_for_them(const std::function<Arguments()>& declare) {
+    hold_up_files();
+    world.run_for(5s);
+    const Position unheard = world.plant().store().position();
+    const Arguments declared = declare();
+    ASSERT_THAT(message_of(rule_with(declared)), HasSubstr("unheard-writes: "));
+    world.link().divert = {};
+    deliver_within(200ms);
+    world.run_for(3s);
+    ASSERT_EQ(rule_with(declared), ok());
+    ASSERT_TRUE(has_a_seam());
+    EXPECT_GE(world.any().directory().sources.at("s01").breaks.at(0).facts.seam->through, unheard);
   }
 
   // The restored plant is shown, and then falls silent. The old one's last files come after that.
@@ -110,7 +131,6 @@ TEST_F(OrderOfHistories, AFaultyOneIsRefused) {
   lose_the_plant();
   restore_with_a_clock_slow_by(0s);
   world.run_for(8s);
-  using Arguments = std::map<std::string, std::string>;
   for (Arguments faulty : {Arguments{{"order", "later"}},
                            {{"order", "after"}, {"until", "2027-01-05T12:00:00Z"}},
                            {{"order", "beside"}, {"until", "noon"}},
@@ -119,6 +139,51 @@ TEST_F(OrderOfHistories, AFaultyOneIsRefused) {
     EXPECT_TRUE(absl::IsInvalidArgument(world.run("new-lineage", faulty).status()));
   }
   EXPECT_THAT(message_of(rule(world, "new-lineage", "1@1", "follow")), HasSubstr("no history"));
+}
+
+TEST_F(OrderOfHistories, BesideWaitsForWhatTheOtherHasSaved) {
+  lose_the_plant();
+  restore_with_a_clock_slow_by(0s);
+  world.run_for(8s);
+  expect_a_ruling_to_wait_for_them([] { return Arguments{{"order", "beside"}}; });
+}
+
+TEST_F(OrderOfHistories, SoItDoesThoughTheOthersClockIsFast) {
+  lose_the_plant();
+  restore_with_a_clock_slow_by(-1min);
+  world.run_for(8s);
+  expect_a_ruling_to_wait_for_them([] { return Arguments{{"order", "beside"}}; });
+}
+
+TEST_F(OrderOfHistories, UntilWaitsForThatTime) {
+  lose_the_plant();
+  restore_with_a_clock_slow_by(0s);
+  world.run_for(8s);
+  expect_a_ruling_to_wait_for_them([&] {
+    return Arguments{{"order", "beside"},
+                     {"until", format_wall(world.plant().machine().wall_ns())}};
+  });
+}
+
+TEST_F(OrderOfHistories, AnIdlePlantHasNothingToWaitFor) {
+  lose_the_plant();
+  restore_with_a_clock_slow_by(0s);
+  world.run_for(3s);
+  world.plant().idle = true;
+  world.run_for(30s);
+  EXPECT_EQ(rule_with({{"order", "beside"}}), ok());
+}
+
+TEST_F(OrderOfHistories, BeforeAdmitsNothingIfThereAreThree) {
+  lose_the_plant();
+  for (int others = 0; others < 2; ++others) {
+    restore_with_a_clock_slow_by(0s);
+    world.run_for(8s);
+    lose_the_plant();
+  }
+  EXPECT_THAT(message_of(rule_with({{"order", "before"}})), HasSubstr("more than two histories"));
+  world.run_for(20s);
+  EXPECT_EQ(world.chain().report.state, ChainState::forked);
 }
 
 TEST_F(OrderOfHistories, AGapNeedsNone) {
@@ -186,7 +251,8 @@ TEST_F(OrderOfHistories, NorDoesAReplicasClockHideOne) {
   world.run_for(20s);
   world.machine("o2").wall_origin_ns -= Duration(1min).count();
   world.run_for(2s);
-  ASSERT_TRUE(comes_to_be_ruled("beside"));
+  const Arguments declared{{"order", "beside"}, {"accept", "unheard-writes"}};
+  ASSERT_TRUE(world.eventually([&] { return rule_with(declared).ok(); }, 40s));
   ASSERT_TRUE(has_a_seam());
   EXPECT_GE(world.any().directory().sources.at("s01").breaks.at(0).facts.seam->through, beside);
 }
