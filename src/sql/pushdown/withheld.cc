@@ -10,12 +10,14 @@
 #include <duckdb/planner/operator/list.hpp>
 #include <ranges>
 
+#include "sql/pushdown/withheld_steps.h"
 #include "sql/tables/scan_use.h"
 
 namespace weir {
 namespace {
 
 using namespace duckdb;
+using namespace withheld;
 using Plan = unique_ptr<LogicalOperator>;
 using Type = LogicalOperatorType;
 // Over a step's output: true in the rows where a withheld value went into some expression, and else
@@ -63,32 +65,19 @@ void for_all_steps(LogicalOperator& plan, const Visit& visit) {
   for (const Plan& child : plan.children) for_all_steps(*child, visit);
 }
 
-// Not one that counts rows, or picks one of them.
-bool computes_a_number(const std::string& name, const LogicalType& type) {
-  static constexpr std::array kOthers{"count", "regr_count", "approx_count", "arg",    "first",
-                                      "last",  "any_value",  "arbitrary",    "min_by", "max_by"};
-  return type.IsNumeric() &&
-         std::ranges::none_of(kOthers, [&](const char* other) { return name.starts_with(other); });
+bool reads_bills(LogicalOperator& plan) {
+  bool bills = false;
+  for_all_steps(plan, [&](LogicalOperator& step) { bills |= !billed_column(step).empty(); });
+  return bills;
 }
 
-// Of an aggregate or a window function.
-vector<ExpressionPtr>& arguments_of(Expression& call) {
-  if (call.GetExpressionClass() == ExpressionClass::BOUND_WINDOW)
-    return call.Cast<BoundWindowExpression>().children;
-  return call.Cast<BoundAggregateExpression>().children;
-}
-
-bool skips_withheld_values(const Expression& call) {
-  const auto* window = dynamic_cast<const BoundWindowExpression*>(&call);
-  const AggregateFunction* function =
-      window != nullptr ? window->aggregate.get() : &call.Cast<BoundAggregateExpression>().function;
-  return function != nullptr && computes_a_number(function->name, call.return_type);
-}
-
-// Not `ntile` or `fill`, which could not be asked for a doubt instead.
-bool shows_its_argument(const Expression& call) {
-  return call.GetExpressionType() != ExpressionType::WINDOW_NTILE &&
-         call.GetExpressionType() != ExpressionType::WINDOW_FILL;
+// For a column that no doubt can accompany. Each NULL counts, also one inside a list or a struct.
+Doubt in_each_null(ColumnBinding column, LogicalOperator& step) {
+  const vector<ColumnBinding> all = step.GetColumnBindings();
+  ExpressionPtr value = std::move(columns_of(step)[std::ranges::find(all, column) - all.begin()]);
+  if (value->return_type.IsNested())
+    return make_uniq<BoundConstantExpression>(Value::BOOLEAN(true));
+  return null_test(ExpressionType::OPERATOR_IS_NULL, std::move(value));
 }
 
 class Spreader {
@@ -96,25 +85,38 @@ class Spreader {
   Spreader(Binder& binder, Plan& root) : binder_(binder), root_(root) {}
 
   void spread(Plan& plan) {
-    for (Plan& child : plan->children) spread(child);
-    if (plan->type != Type::LOGICAL_AGGREGATE_AND_GROUP_BY && plan->type != Type::LOGICAL_WINDOW)
-      return;
+    const bool is_closed = plan != root_ && !admits_further_columns(*plan);
+    for (Plan& child : plan->children) {
+      spread(child);
+      if (is_closed) close(child);
+    }
+    if (plan->type == Type::LOGICAL_AGGREGATE_AND_GROUP_BY || plan->type == Type::LOGICAL_WINDOW)
+      return withhold_results(plan);
+    if (ends_an_unpivot(*plan)) unpivots_.insert(plan->children[0].get());
+    if (plan->type == Type::LOGICAL_UNION && plan != root_) split_union(plan);
+  }
+
+ private:
+  void close(Plan& input) {
+    if (input->type != Type::LOGICAL_PROJECTION) put_on_top(input, projection_of(*input), {});
+    closed_.insert(input.get());
+  }
+
+  void withhold_results(Plan& plan) {
     Plan shown = projection_of(*plan);
     const size_t calls = plan->expressions.size();
     column_binding_map_t<Doubt> withheld;
     for (size_t index = 0; index < calls; ++index) {
-      if (!skips_withheld_values(*plan->expressions[index])) continue;
       Doubt doubt;
-      for (const ExpressionPtr& argument : arguments_of(*plan->expressions[index])) {
-        doubt = either(std::move(doubt), if_null(*argument, doubt_of(*argument, *plan)));
+      for (const Expression* input : inputs_that_hide_nulls(*plan->expressions[index])) {
+        doubt = either(std::move(doubt), if_null(*input, doubt_of(*input, *plan)));
       }
       if (doubt)
         withheld[{table_of_calls(*plan), index}] = add_call(*plan, index, std::move(doubt));
     }
-    if (!withheld.empty()) withhold(plan, std::move(shown), withheld);
+    if (!withheld.empty()) put_on_top(plan, std::move(shown), std::move(withheld));
   }
 
- private:
   static idx_t table_of_calls(LogicalOperator& step) {
     return step.type == Type::LOGICAL_WINDOW ? step.Cast<LogicalWindow>().window_index
                                              : step.Cast<LogicalAggregate>().aggregate_index;
@@ -122,23 +124,19 @@ class Spreader {
 
   // Of all that `step` gives now. It has no child yet.
   Plan projection_of(LogicalOperator& step) {
-    step.ResolveOperatorTypes();
-    vector<ExpressionPtr> columns;
-    for (const ColumnBinding& column : step.GetColumnBindings()) {
-      columns.push_back(make_uniq<BoundColumnRefExpression>(step.types[columns.size()], column));
-    }
-    return make_uniq<LogicalProjection>(binder_.GenerateTableIndex(), std::move(columns));
+    return make_uniq<LogicalProjection>(binder_.GenerateTableIndex(), columns_of(step));
   }
 
   // Puts `shown` on top of the plan, with NULL for each result that is withheld.
-  void withhold(Plan& plan, Plan shown, column_binding_map_t<Doubt>& withheld) {
+  void put_on_top(Plan& plan, Plan shown, column_binding_map_t<Doubt> withheld) {
     ColumnBindingReplacer replacer;
     const idx_t table = shown->Cast<LogicalProjection>().table_index;
     for (idx_t index = 0; ExpressionPtr & column : shown->expressions) {
       const ColumnBinding before = column->Cast<BoundColumnRefExpression>().binding;
       replacer.replacement_bindings.emplace_back(before, ColumnBinding(table, index++));
       if (!withheld.contains(before)) continue;
-      known_[before] = withheld[before]->Copy();
+      // A list or a struct may also hold a withheld value.
+      if (!column->return_type.IsNested()) known_[before] = withheld[before]->Copy();
       auto null = make_uniq<BoundConstantExpression>(Value(column->return_type));
       column = make_uniq<BoundCaseExpression>(std::move(withheld[before]), std::move(null),
                                               std::move(column));
@@ -157,6 +155,16 @@ class Spreader {
                                                          std::move(argument));
   }
 
+  void ask_of_any_row(BoundWindowExpression& window, Doubt doubt) {
+    auto any = in_any_row(std::move(doubt));
+    window.aggregate = make_uniq<AggregateFunction>(any->function);
+    window.bind_info = std::move(any->bind_info);
+    window.children = std::move(any->children);
+    window.distinct = false;
+    window.arg_orders.clear();
+    window.alias = "max";
+  }
+
   // Gives `step` another call, which says whether `doubt` holds in the rows that this one reads.
   Doubt add_call(LogicalOperator& step, size_t index, Doubt doubt) {
     ExpressionPtr copy = step.expressions[index]->Copy();
@@ -165,13 +173,7 @@ class Spreader {
       any->filter = std::move(copy->Cast<BoundAggregateExpression>().filter);
       copy = std::move(any);
     } else if (auto& window = copy->Cast<BoundWindowExpression>(); window.aggregate) {
-      auto any = in_any_row(std::move(doubt));
-      window.aggregate = make_uniq<AggregateFunction>(any->function);
-      window.bind_info = std::move(any->bind_info);
-      window.children = std::move(any->children);
-      window.distinct = false;
-      window.arg_orders.clear();
-      window.alias = "max";
+      ask_of_any_row(window, std::move(doubt));
     } else {  // as `lag`, it picks a row
       window.children[0] = std::move(doubt);
       window.default_expr = nullptr;
@@ -184,7 +186,7 @@ class Spreader {
   // `expression` belongs to `step`, and the result is over the output of its child.
   Doubt doubt_of(const Expression& expression, LogicalOperator& step) {
     if (const auto* column = dynamic_cast<const BoundColumnRefExpression*>(&expression))
-      return doubt_of(column->binding, *step.children[0]);
+      return doubt_of(column->binding, step);
     const auto* choice = dynamic_cast<const BoundCaseExpression*>(&expression);
     if (withholding_.contains(&expression)) return doubt_of(*choice->else_expr, step);
     Doubt doubt;
@@ -194,76 +196,148 @@ class Spreader {
       });
       return doubt;
     }
-    // Only the branch that is taken counts. A condition chooses rows, as a WHERE does.
+    // Only the branch that is taken counts. So does a condition that is left undecided.
     doubt = doubt_of(*choice->else_expr, step);
     for (const BoundCaseCheck& check : choice->case_checks | std::views::reverse) {
       Doubt then = doubt_of(*check.then_expr, step);
-      if (!then && !doubt) continue;
-      doubt = make_uniq<BoundCaseExpression>(check.when_expr->Copy(), or_false(std::move(then)),
-                                             or_false(std::move(doubt)));
+      if (then || doubt) {
+        doubt = make_uniq<BoundCaseExpression>(check.when_expr->Copy(), or_false(std::move(then)),
+                                               or_false(std::move(doubt)));
+      }
+      doubt = either(if_null(*check.when_expr, doubt_of(*check.when_expr, step)), std::move(doubt));
     }
     return doubt;
   }
 
-  // Of a column that `plan` gives. Steps that merely pass it on pass the result's columns on too.
-  Doubt doubt_of(ColumnBinding column, LogicalOperator& plan) {
+  // Of a column that `reader` reads. Steps that merely pass it on pass the result's columns on too.
+  Doubt doubt_of(ColumnBinding column, LogicalOperator& reader) {
     if (!known_.contains(column)) {
       LogicalOperator* maker = nullptr;
-      for_all_steps(plan, [&](LogicalOperator& step) {
-        if (std::ranges::count(step.GetTableIndex(), column.table_index) > 0) maker = &step;
+      LogicalOperator* unpivot = nullptr;
+      LogicalDistinct* merger = nullptr;
+      for_all_steps(reader, [&](LogicalOperator& step) {
+        if (makes(step, column)) maker = &step;
+        if (unpivots_.contains(&step) && makes(*step.children[0], column)) unpivot = &step;
+        auto* distinct = dynamic_cast<LogicalDistinct*>(&step);
+        if (distinct != nullptr && distinct->distinct_type == DistinctType::DISTINCT &&
+            std::ranges::count(step.GetColumnBindings(), column) > 0)
+          merger = distinct;
       });
       Doubt doubt = maker != nullptr ? trace(column, *maker) : nullptr;
+      if (doubt && unpivot != nullptr) refuse_to_drop(*unpivot, *doubt);
+      if (doubt && merger != nullptr) doubt = in_any_equal_row(*merger, std::move(doubt));
       known_[column] = std::move(doubt);
     }
     return known_[column] ? known_[column]->Copy() : nullptr;
+  }
+
+  // A row that is gone could tell no aggregate of its doubt.
+  void refuse_to_drop(LogicalOperator& filter, const Expression& doubt) {
+    for (ExpressionPtr& keeps : filter.expressions) {
+      vector<ExpressionPtr> text;
+      text.push_back(make_uniq<BoundConstantExpression>(Value(
+          "UNPIVOT would hide a withheld value from an aggregate: write UNPIVOT INCLUDE NULLS")));
+      ErrorData unused;
+      ExpressionPtr refusal =
+          BoundCastExpression::AddCastToType(binder_.context,
+                                             FunctionBinder(binder_).BindScalarFunction(
+                                                 DEFAULT_SCHEMA, "error", std::move(text), unused),
+                                             LogicalType::BOOLEAN);
+      const auto constant = [](bool value) {
+        return make_uniq<BoundConstantExpression>(Value::BOOLEAN(value));
+      };
+      keeps = make_uniq<BoundCaseExpression>(
+          std::move(keeps), constant(true),
+          make_uniq<BoundCaseExpression>(doubt.Copy(), std::move(refusal), constant(false)));
+    }
+  }
+
+  // DISTINCT keeps any one of equal rows, and another may be the one with the doubt.
+  Doubt in_any_equal_row(LogicalDistinct& distinct, Doubt doubt) {
+    auto any = make_uniq<BoundWindowExpression>(ExpressionType::WINDOW_AGGREGATE,
+                                                LogicalType::BOOLEAN, nullptr, nullptr);
+    ask_of_any_row(*any, std::move(doubt));
+    for (const ExpressionPtr& target : distinct.distinct_targets)
+      any->partitions.push_back(target->Copy());
+    any->start = WindowBoundary::UNBOUNDED_PRECEDING;
+    any->end = WindowBoundary::UNBOUNDED_FOLLOWING;
+    const idx_t table = binder_.GenerateTableIndex();
+    Plan window = make_uniq<LogicalWindow>(table);
+    window->expressions.push_back(std::move(any));
+    window->AddChild(std::move(distinct.children[0]));
+    distinct.children[0] = std::move(window);
+    return doubt_in_column(table, 0);
   }
 
   Doubt trace(ColumnBinding column, LogicalOperator& step) {
     const idx_t index = column.column_index;
     switch (step.type) {
       case Type::LOGICAL_GET:
-        return of_scan(column, step.Cast<LogicalGet>());
+        if (step.children.empty()) return of_scan(column, step.Cast<LogicalGet>());
+        break;
       case Type::LOGICAL_PROJECTION: {
         Doubt doubt = doubt_of(*step.expressions[index], step);
         if (!doubt) return nullptr;
+        if (closed_.contains(&step)) return in_each_null(column, step);
         step.expressions.push_back(std::move(doubt));
         return doubt_in_column(column.table_index, step.expressions.size() - 1);
       }
+      case Type::LOGICAL_EXPRESSION_GET:
+        return of_values(step.Cast<LogicalExpressionGet>(), index);
       case Type::LOGICAL_UNNEST:
         return doubt_of(*step.expressions[index], step);
       case Type::LOGICAL_AGGREGATE_AND_GROUP_BY:
         if (column.table_index == step.Cast<LogicalAggregate>().group_index)
           return of_group(step.Cast<LogicalAggregate>(), index);
         [[fallthrough]];
-      case Type::LOGICAL_WINDOW: {
-        if (column.table_index != table_of_calls(step)) return nullptr;
-        if (!shows_its_argument(*step.expressions[index])) return nullptr;
-        const vector<ExpressionPtr>& arguments = arguments_of(*step.expressions[index]);
-        Doubt doubt = arguments.empty() ? nullptr : doubt_of(*arguments[0], step);
-        return doubt ? add_call(step, index, std::move(doubt)) : nullptr;
-      }
+      case Type::LOGICAL_WINDOW:
+        return column.table_index == table_of_calls(step) ? of_call(step, index) : nullptr;
       case Type::LOGICAL_UNION:
-      case Type::LOGICAL_EXCEPT:
-      case Type::LOGICAL_INTERSECT:
         if (!add_to_each(step.children, index)) return nullptr;
         return doubt_in_column(column.table_index, step.Cast<LogicalSetOperation>().column_count++);
       case Type::LOGICAL_CTE_REF:
         return of_shared_query(step.Cast<LogicalCTERef>(), index);
-      // No further column can pass these, so each NULL counts that may have been withheld.
-      case Type::LOGICAL_DELIM_GET:
-        return is_correlated_with_a_doubt(step, index) ? where_null(column, step) : nullptr;
-      case Type::LOGICAL_PIVOT:
-      case Type::LOGICAL_RECURSIVE_CTE:
-        return takes_any_doubt(step) ? where_null(column, step) : nullptr;
       default:
-        return nullptr;
+        break;
     }
+    return may_take_a_doubt(step, index) ? in_each_null(column, step) : nullptr;
   }
 
-  static Doubt where_null(ColumnBinding column, LogicalOperator& step) {
-    step.ResolveOperatorTypes();
-    return null_test(ExpressionType::OPERATOR_IS_NULL,
-                     make_uniq<BoundColumnRefExpression>(step.types[column.column_index], column));
+  // Into a column of a step that no further column can pass.
+  bool may_take_a_doubt(LogicalOperator& step, idx_t index) {
+    if (step.type == Type::LOGICAL_DELIM_GET) return is_correlated_with_a_doubt(step, index);
+    if (step.type == Type::LOGICAL_EXCEPT || step.type == Type::LOGICAL_INTERSECT)
+      return doubt_of(step.children[0]->GetColumnBindings()[index], step) != nullptr;
+    bool takes_one = false;
+    if (admits_further_columns(step)) {  // the join that answers an IN
+      LogicalOperatorVisitor::EnumerateExpressions(
+          step, [&](ExpressionPtr* side) { takes_one |= doubt_of(**side, step) != nullptr; });
+      return takes_one;
+    }
+    return std::ranges::any_of(step.children, [&](Plan& child) { return gives_a_doubt(*child); });
+  }
+
+  bool gives_a_doubt(LogicalOperator& step) {
+    return std::ranges::any_of(step.GetColumnBindings(), [&](ColumnBinding column) {
+      return doubt_of(column, step) != nullptr;
+    });
+  }
+
+  Doubt of_call(LogicalOperator& step, idx_t index) {
+    if (!shows_its_argument(*step.expressions[index])) return nullptr;
+    Doubt doubt;
+    for (const ExpressionPtr& argument : arguments_of(*step.expressions[index])) {
+      doubt = either(std::move(doubt), doubt_of(*argument, step));
+    }
+    return doubt ? add_call(step, index, std::move(doubt)) : nullptr;
+  }
+
+  Doubt of_values(LogicalExpressionGet& values, idx_t index) {
+    const auto has_one = [&](const auto& row) { return doubt_of(*row[index], values) != nullptr; };
+    if (std::ranges::none_of(values.expressions, has_one)) return nullptr;
+    for (auto& row : values.expressions) row.push_back(or_false(doubt_of(*row[index], values)));
+    values.expr_types.emplace_back(LogicalType::BOOLEAN);
+    return doubt_in_column(values.table_index, values.expr_types.size() - 1);
   }
 
   // `outer_values` gives a subquery those columns of the outer row that the nearest join lists.
@@ -277,14 +351,6 @@ class Spreader {
     });
     return nearest != nullptr && index < nearest->duplicate_eliminated_columns.size() &&
            doubt_of(*nearest->duplicate_eliminated_columns[index], *nearest);
-  }
-
-  bool takes_any_doubt(LogicalOperator& step) {
-    return std::ranges::any_of(step.children, [&](Plan& child) {
-      return std::ranges::any_of(cover(child).expressions, [&](const ExpressionPtr& column) {
-        return doubt_of(*column, *child) != nullptr;
-      });
-    });
   }
 
   // Puts a projection on top, so that further columns below it change no column's place.
@@ -330,13 +396,17 @@ class Spreader {
 
   // Every use of the query gets the further column.
   Doubt of_shared_query(LogicalCTERef& use, idx_t index) {
-    LogicalMaterializedCTE* shared = nullptr;
+    LogicalCTE* shared = nullptr;
     for_all_steps(*root_, [&](LogicalOperator& step) {
-      auto* query = dynamic_cast<LogicalMaterializedCTE*>(&step);
+      auto* query = dynamic_cast<LogicalCTE*>(&step);
       if (query != nullptr && query->table_index == use.cte_index) shared = query;
     });
-    if (shared == nullptr || !add_to_each(std::span(shared->children).first(1), index))
-      return nullptr;
+    if (shared == nullptr) return nullptr;
+    if (shared->type == Type::LOGICAL_RECURSIVE_CTE) {  // these are the rows of its last round
+      const bool may_take_one = reads_bills(*shared) || gives_a_doubt(*shared->children[0]);
+      return may_take_one ? in_each_null({use.table_index, index}, use) : nullptr;
+    }
+    if (!add_to_each(std::span(shared->children).first(1), index)) return nullptr;
     for_all_steps(*root_, [&](LogicalOperator& step) {
       auto* each = dynamic_cast<LogicalCTERef*>(&step);
       if (each == nullptr || each->cte_index != use.cte_index) return;
@@ -350,15 +420,15 @@ class Spreader {
   Binder& binder_;
   Plan& root_;
   column_binding_map_t<Doubt> known_;
-  std::set<const Expression*> withholding_;  // the CASEs that `withhold` has made
+  std::set<const Expression*> withholding_;    // the CASEs that `put_on_top` has made
+  std::set<const LogicalOperator*> unpivots_;  // their filters
+  std::set<const LogicalOperator*> closed_;    // projections that must get no further column
 };
 
 }  // namespace
 
 void spread_withheld_values(Binder& binder, Plan& plan) {
-  bool bills = false;
-  for_all_steps(*plan, [&](LogicalOperator& step) { bills |= !billed_column(step).empty(); });
-  if (bills) Spreader(binder, plan).spread(plan);
+  if (reads_bills(*plan)) Spreader(binder, plan).spread(plan);
 }
 
 }  // namespace weir
