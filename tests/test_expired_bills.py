@@ -115,6 +115,23 @@ def test_a_trend_counts_no_sample_whose_bad_quality_has_expired(start_cluster):
     assert cluster.rows(trend) == [[None]]
 
 
+@pytest.mark.parametrize("marked, other", [("old", "new"), ("new", "old")])
+def test_an_expired_quality_hides_no_sample_of_a_name_without_one(start_cluster, marked, other):
+    cluster = start_cluster(settings=SMALL_BUDGET | {"office.retention": "* Quality=2s"})
+    plant = cluster.substations[0]
+    declare(cluster.office[0], "pattern,alias,alias_until\nnew v,old v,2024-10-01T00:30:00Z\n")
+    at = {"old": EDGES[0], "new": EDGES[2]}
+    plant.write(f'{marked} v=9,Quality="bad" {at[marked]}\n{other} v=7 {at[other]}')
+    cluster.wait_current(plant)
+    left = "SELECT count(*) FROM samples WHERE field = 'Quality'"
+    while_writing(cluster, lambda: cluster.rows(left) == [[0]], "expiry")
+    sensor = "WHERE key = 'new' AND field = 'v'"
+    readings = cluster.rows(f"SELECT value, left_out FROM readings {sensor} ORDER BY value")
+    assert readings == [[7, None], [None, "unknown_quality"]]
+    trend = f"SELECT max FROM trend({EDGES[0]}, {EDGES[-1]}, '30m', hold := '1m') {sensor}"
+    assert cluster.rows(trend + " ORDER BY max") == [[7], [None]]
+
+
 @known_bug("the type of a field expires with its rows")
 def test_an_expired_number_named_valid_withholds_nothing(start_cluster):
     cluster = start_cluster(settings=SMALL_BUDGET | {"office.retention": "* valid=2s"})

@@ -17,7 +17,7 @@ class Judge {
   // Empty if it counts.
   std::string_view fault_of(const Rows& rows, size_t row) {
     const int64_t time_ns = rows.time_ns[row];
-    if (lost_marks_ && time_ns <= lost_marks_->through_ns) return "unknown_quality";
+    if (lost_marks_ && lost_marks_->cover(time_ns)) return "unknown_quality";
     if (quality_ && quality_->state_at(time_ns) != kGoodQuality) return "quality";
     return is_filler(fillers_, rows.type[row], rows.bits[row]) ? "filler" : "";
   }

@@ -306,6 +306,34 @@ Result<SiblingFields> read_kept_marks(const Snapshot& snapshot, Selection& selec
   return kept;
 }
 
+// When the samples that `read`'s one sibling is about are those of a name that has this field.
+Result<std::vector<TimeBounds>> times_with_field(const JoinedRows& joined, const Selection& read) {
+  WEIR_ASSIGN(const auto by_name, joined.by_name(read.series.front()));
+  if (by_name.empty()) return std::vector<TimeBounds>(1);
+  WEIR_ASSIGN(const auto turns, joined.turns({read.from_ns, read.to_ns}));
+  std::vector<TimeBounds> times;
+  for (size_t at = 0; at < turns.size(); ++at) {
+    const int64_t end_ns = at + 1 < turns.size() ? turns[at + 1].from_ns - 1 : INT64_MAX;
+    if (by_name[turns[at].name]) times.push_back({turns[at].from_ns, end_ns});
+  }
+  return times;
+}
+
+// Adds those of `times` that are not after `through_ns`. The field that reaches furthest is named.
+void add_lost(LostMarks& known, std::string_view field, std::vector<TimeBounds> times,
+              int64_t through_ns) {
+  for (TimeBounds& some : times) some.to_ns = std::min(some.to_ns, through_ns);
+  std::erase_if(times, [](const TimeBounds& some) { return some.is_empty(); });
+  if (times.empty()) return;
+  if (known.times.empty() || times.back().to_ns > known.times.back().to_ns) known.field = field;
+  for (const TimeBounds& some : std::exchange(known.times, {})) times.push_back(some);
+  std::ranges::sort(times, {}, &TimeBounds::from_ns);
+  for (const TimeBounds& some : times) {
+    if (known.times.empty() || known.times.back().to_ns < some.from_ns) known.times.push_back(some);
+    known.times.back().to_ns = std::max(known.times.back().to_ns, some.to_ns);
+  }
+}
+
 // An expired mark may have been in force until the first that is left, or after a back-filled one.
 Status note_lost_marks(const Snapshot& snapshot, const Selection& period,
                        const Neighbours& neighbours, const SiblingFields& marks,
@@ -329,9 +357,12 @@ Status note_lost_marks(const Snapshot& snapshot, const Selection& period,
       // Rollups do not have each sample's time.
       if (rolled_up_through_ns(snapshot, series)) through_ns = std::max(through_ns, *marks_ns);
     }
-    const LostMarks found{std::string(field), through_ns};
-    LostMarks& known = lost.try_emplace(series, found).first->second;
-    if (through_ns > known.through_ns) known = found;
+    std::vector<TimeBounds> times(1);
+    if (const JoinedRows* joined = JoinedRows::of(snapshot)) {
+      const Selection read = plan_reads(marks, period, neighbours).begin()->second;
+      WEIR_ASSIGN(times, times_with_field(*joined, read));
+    }
+    add_lost(lost[series], field, std::move(times), through_ns);
   }
   return ok();
 }

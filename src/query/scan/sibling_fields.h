@@ -94,10 +94,15 @@ Result<SiblingFields> read_identity(const Snapshot& snapshot, const Selection& s
                                     const Neighbours& neighbours, const std::string& field,
                                     int64_t look_until_ns, PageBuilder& out);
 
-// Samples up to this time may have been marked as bad by rows of a field that have expired.
+// Samples of these times may have been marked as bad by rows of a field that have expired.
 struct LostMarks {
   std::string field;
-  int64_t through_ns = 0;
+  std::vector<TimeBounds> times;  // in order, and apart
+
+  bool cover(int64_t time_ns) const {
+    const auto next = std::ranges::lower_bound(times, time_ns, {}, &TimeBounds::to_ns);
+    return next != times.end() && next->from_ns <= time_ns;
+  }
 };
 
 // The quality of each series that has a filter: the query's, or else the sensor catalog's.

@@ -331,7 +331,7 @@ class TrendFold final : public SeriesFold {
   }
 
   void doubt_by_expiry(int64_t sample_ns) {
-    if (lost_marks_ && sample_ns <= lost_marks_->through_ns) bucket_.lacks_marks = true;
+    if (lost_marks_ && lost_marks_->cover(sample_ns)) bucket_.lacks_marks = true;
     if (!hold_ns_ || bucket_.doubt_ns) return;
     const auto until = expired_until_ns_.find(series_);
     if (until != expired_until_ns_.end() && sample_ns <= until->second)
