@@ -94,6 +94,23 @@ TEST_F(Substation, ADeleteOfRetiredSeriesLeavesThemRetired) {
   EXPECT_EQ(leader().plant->parse("d v=1\ne v=1\nf v=1\ng v=1", {})->refused_lines, 1);
 }
 
+TEST_F(Substation, RowsThatWereNeverSealedMakeAShorterRetentionWaitForConfirmation) {
+  retention = 0s;
+  for (Node& node : nodes) stop(node);
+  for (Node& node : nodes) {
+    node.machine.disk.restore({});
+    start(node);
+  }
+  ASSERT_EQ(write(leader(), "first", 1, 1), ok());
+  for (Node& node : nodes) stop(node);
+  retention = 15s;
+  for (Node& node : nodes) start(node);
+  for (Node& node : nodes) ASSERT_EQ(store_of(node).series_count(), 0);
+  write_for(30s);
+  EXPECT_TRUE(read(leader()).contains("first 1"));
+  EXPECT_EQ(std::ranges::count(leader().plant->alarms(), "retention_unconfirmed", &Alarm::code), 1);
+}
+
 TEST_F(Substation, AnEmptiedNodeThatWaitsAsksToConfirmNoRetention) {
   retention = 1h;
   for (Node& node : nodes) stop(node);

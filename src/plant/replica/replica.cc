@@ -4,6 +4,7 @@
 #include "base/hash.h"
 #include "base/log.h"
 #include "base/tagged.h"
+#include "consensus/storage.h"
 #include "store/upkeep/retention_control.h"
 
 namespace weir {
@@ -33,6 +34,15 @@ std::vector<NodeName> others(std::vector<NodeName> names, const NodeName& self) 
   return names;
 }
 
+// The log itself reports what cannot be read.
+bool has_samples(FileSystem& fs, const std::string& log_folder) {
+  bool found = false;
+  raft::Storage::peek(fs, log_folder, [&](const raft::EntryHead&, std::string_view payload) {
+    found = found || holds_samples(payload);
+  }).IgnoreError();
+  return found;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Replica>> Replica::open(Environment environment, ReplicaOptions options) {
@@ -51,6 +61,9 @@ Result<std::unique_ptr<Replica>> Replica::open(Environment environment, ReplicaO
                                                          .retention = options.retention,
                                                          .retention_awaited = true,
                                                          .scrub_period = options.scrub_period}));
+  // Until a seal has samples, they are only in the log.
+  if (store->series_count() == 0 && has_samples(environment.fs, options.log.folder))
+    store->retention_control().await_earlier_rows();
   std::unique_ptr<Replica> replica(new Replica(environment, std::move(options), std::move(store),
                                                std::move(checkpoint).value_or(Checkpoint{})));
   replica->checkpoint_unread_ = is_unread;

@@ -107,8 +107,9 @@ void RetentionControl::hide(const std::vector<HiddenRows>& floors) {
 
 RetentionReport RetentionControl::report() const {
   // The first rows may come before the log's first record, and need no confirmation.
+  const bool counts_rows = (logged_ || !is_new_chain_) && has_rows(history_);
   RetentionReport report{.setting = own_,
-                         .has_rows = (logged_ || !is_new_chain_) && has_rows(history_),
+                         .has_rows = counts_rows || awaits_earlier_rows_,
                          .is_full = is_full(),
                          .floors = floors_,
                          .proposal = proposal_};

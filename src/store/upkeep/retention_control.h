@@ -26,6 +26,9 @@ class RetentionControl {
                    std::string node);
   RetentionControl(const RetentionControl&) = delete;
 
+  // Before the first report: the site's log has rows that the store has yet to be given again.
+  void await_earlier_rows() { awaits_earlier_rows_ = true; }
+
   // Takes the log's record. Its floors wait unless it `outlasts_restart` on this node, so that each
   // floor in use is on some replica's disk.
   void apply(const RetentionRecord& record, bool outlasts_restart = true);
@@ -79,6 +82,7 @@ class RetentionControl {
   RetentionSetting own_;
   bool has_log_;
   bool is_new_chain_;  // all replicas that it has heard began empty, and with its setting
+  bool awaits_earlier_rows_ = false;
   RetentionRecord inherited_;
   std::vector<HiddenRows> hidden_if_followed_;  // by release 0.2.0, as it stopped
   bool had_erased_all_ = false;  // that was due then, so it was following until a seal ago or less
