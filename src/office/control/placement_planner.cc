@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/wall.h"
 #include "office/cluster/balance.h"
 #include "office/cluster/disk_room.h"
 #include "office/cluster/quorum.h"
@@ -22,6 +23,8 @@ constexpr Duration kCatchUpMin = 1min;
 // copying.
 constexpr uint64_t kCopiedBytesPerSecond = 1'000'000'000;
 constexpr Duration kPatienceMax = 24h;
+// After a ruling. The plant repeats its live spans every 12 s.
+constexpr Duration kProofsAwaitedFor = 20s;
 
 AuditEvent event(std::string action, std::string detail) {
   return {.actor = "office", .action = std::move(action), .detail = std::move(detail)};
@@ -205,6 +208,21 @@ class PlacementPlanner {
     return next ? std::optional(change(name, *std::move(next))) : std::nullopt;
   }
 
+  // Ticks between two gaps, as a full disk leaves them, pass for a third history's until the
+  // repeats have filled one of the gaps. No read is served meanwhile, so the wait is short.
+  bool may_yet_be_proved(const SourceRecord& source,
+                         const std::vector<const ReplicaReport*>& open) const {
+    const std::optional<Successor> successor = successor_among(open);
+    const int64_t ruled_ns = source.pending_break->facts.wall_ns;
+    const auto finds_it_recent = [&](const NodeName& node) {
+      const NodeReport* report = roster_.report_of(node);
+      return report != nullptr && report->wall_ns >= ruled_ns &&
+             report->wall_ns < add_saturating(ruled_ns, kProofsAwaitedFor.count());
+    };
+    return successor && successor->left_out &&
+           std::ranges::any_of(source.placement.replicas, finds_it_recent);
+  }
+
   // A majority at rest at one position covers every read that was ever served.
   std::optional<Patch> finish_break(const std::string& name, const SourceRecord& source) const {
     if (!source.pending_break) return std::nullopt;
@@ -216,6 +234,7 @@ class PlacementPlanner {
     if (open.size() < source.placement.majority() || !agreed) return std::nullopt;
 
     if (const std::optional<std::string> reason = reason_to_drop_ruling(name, source, open)) {
+      if (may_yet_be_proved(source, open)) return std::nullopt;
       SourceRecord next = source;
       next.pending_break.reset();
       return change(name, std::move(next), event("new-lineage dropped", *reason));
