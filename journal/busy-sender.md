@@ -43,4 +43,6 @@ A profile of a full gigabit had the full mixes at 18%, AES and SHA-256 at 28%, r
 - A thin mix takes a seed whose factor for the old shard is one. That shard is then read straight into the packet.
 - A third fewer mixes ([two sweeps](two-sweeps.md)).
 
+Together they took `bench/leader.py` from 2.87 to 2.40 CPU-s a GB, with a window of 3 GB. Those are single runs on a crowded machine, where the old program had also given 2.33, so the gain is within the noise.
+
 Not built: mapping the spans would save the reads, but a disk error would then end the process. Adding each shard to the next mixes as the sweep reads it would read the window once, but one source at a time into cold sums is bound by memory.

@@ -35,6 +35,9 @@ At the worst start one of the youngest layers comes plain last, and blocks all t
 
 A pass leaves out 11.6% and not 12. A usual catch-up needs about one layer more than the window, and young layers that come round again too soon are wasted.
 
+With the real sender and solver in virtual time, three seeds had 15.0, 12.4 and 15.8% left, and took 97.0, 97.1 and 99.1 s for a bound of 90.7. The old order took 97.0 with the first.
+Most of that 7% is not the order's: the repeats of live spans take 3.5% of the link, and the tail 1.7%.
+
 The sweeps take turns by whole layers. Interleaved by packets, each would leave some columns one equation behind the others.
 
 ## What it trades
@@ -59,8 +62,15 @@ Two equal diodes took 64 s for a bound of 40, because their sweeps went in step.
 | The second jumps to its place whenever it has drifted | The layers that it skips are lost to an office that hears only that diode |
 | **It begins ahead, and a sweep that comes too close sends mixes meanwhile** | Chosen. A mix is never wasted, so each diode alone heals as fast as before |
 
+On real processes at a 25th of the scale, they now take 43.8 s, with every row compared.
+
 Each part of the sweep keeps its own distance. The youngest has only three layers, so its phase counts the bytes that it is owed, or it would move in steps of a third.
 Diodes whose turns differ by over 15% are left alone: the faster would send mostly mixes.
+
+## What is left
+
+- The hiccup carousel takes 1.8% of a gigabit, and the tail 1.7%. They are the next three seconds of the longest outage.
+- A receiver with room for only a few spans cannot use a link without a tail, since old shards never come without riders. Letting the riders rest for one turn in four would mend that.
 
 ## A wrong guess
 
