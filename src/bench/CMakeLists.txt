@@ -33,3 +33,6 @@ target_link_libraries(small_bench weir_sql)
 
 add_executable(link_sweep sweep_main.cc plain_main.cc)
 target_link_libraries(link_sweep weir_link)
+
+add_executable(transfer_bench transfer_main.cc)
+target_link_libraries(transfer_bench weir_transfer)

@@ -1,0 +1,1 @@
+weir_module(transfer weir_net weir_base)
