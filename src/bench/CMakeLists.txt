@@ -36,3 +36,6 @@ target_link_libraries(link_sweep weir_link)
 
 add_executable(transfer_bench transfer_main.cc)
 target_link_libraries(transfer_bench weir_transfer)
+
+add_executable(transfer_model transfer_model_main.cc plain_main.cc)
+target_link_libraries(transfer_model weir_transfer weir_fake)

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "transfer/pace.h"
+
 namespace weir::transfer {
 namespace {
 

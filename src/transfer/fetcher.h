@@ -5,9 +5,10 @@
 #pragma once
 
 #include <list>
+#include <optional>
 
 #include "base/timer.h"
-#include "transfer/pace.h"
+#include "transfer/piece.h"
 
 namespace weir::transfer {
 

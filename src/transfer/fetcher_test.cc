@@ -138,6 +138,15 @@ TEST_P(Fetching, AVerySlowNetworkDoesNotFillWithRepeats) {
   EXPECT_LT(a_.asked_bytes, 2'100'000);
 }
 
+TEST_P(Fetching, DelaysThatScatterWidelyAreNotTakenForAFullQueue) {
+  network_.faults.bulk_spread = 600ms;
+  give({&a_, &b_}, "/x", 20'000'000);
+  const Errand& errand = fetch("/x", {"a", "b"});
+  r_.port->fetcher().set_urgency("g", Urgency::spare);
+  EXPECT_EQ(outcome_of(errand, 30s), ok());
+  EXPECT_EQ(a_.asked_bytes + b_.asked_bytes, 20'000'000);
+}
+
 TEST_P(Fetching, AllArrivesThroughLossesRepeatsRestartsAndPauses) {
   network_.faults = {.loss = 0.1, .duplication = 0.1, .reordering = 0.2};
   for (int number = 0; number < 20; ++number)

@@ -13,6 +13,10 @@ constexpr size_t kSlowInARow = 24;
 // Where pieces are rare, fewer will do, if they were asked for over so long a time.
 constexpr size_t kSlowInARowMin = 4;
 constexpr Duration kSlowFor = 1s;
+// The quickest of n scattered times is within this many of their gaps of the least, 95% of the
+// time.
+constexpr int kGapsByChance = 3;
+constexpr size_t kScatteredInARow = 3 * kSlowInARow;
 // A whole window is asked for within this share of a piece's time.
 constexpr double kSpacing = 0.85;
 // A little less than fits, so that some pieces are prompt again.
@@ -67,8 +71,15 @@ void Pace::note_arrival(const Ticket& ticket, Duration on_the_way, Duration now)
   slow_.best_fit_bytes = std::max(slow_.best_fit_bytes, fit_bytes);
   slow_.quickest = std::min(slow_.quickest, on_the_way);
   is_draining_ |= drained_at_ && now - *drained_at_ >= kDrainEvery;
-  if (slow_.count >= kSlowInARow ||
-      (slow_.count >= kSlowInARowMin && ticket.at - slow_.first_asked_at >= kSlowFor)) {
+  slow_.slowest = std::max(slow_.slowest, on_the_way);
+  slow_.scatter = std::max(slow_.scatter, slow_.slowest - on_the_way);
+  if (slow_.count < kSlowInARowMin) return;
+  // Where the times scatter widely, a prompt piece may only be rare, so it is awaited for longer.
+  // Times that only rise are those of a queue that fills.
+  const Duration usual_gap = slow_.scatter / static_cast<int>(slow_.count - 1);
+  const bool may_be_chance = slow_.quickest - kGapsByChance * usual_gap <= aim;
+  if (may_be_chance ? slow_.count >= kScatteredInARow
+                    : slow_.count >= kSlowInARow || ticket.at - slow_.first_asked_at >= kSlowFor) {
     close(std::exchange(slow_, {}), now);
   }
 }

@@ -52,6 +52,8 @@ class Pace {
     Duration first_asked_at{};
     uint64_t best_fit_bytes = 0;
     Duration quickest = Duration::max();
+    Duration slowest{};
+    Duration scatter{};  // the most by which one was quicker than an earlier one
   };
 
   void close(const SlowRun& run, Duration now);

@@ -63,7 +63,8 @@ Status Sink::write_claimed(uint64_t offset, std::string_view bytes) {
   WEIR_ASSIGN(const std::shared_ptr<File> open, file());
   if (observer_) observer_(offset, bytes);
   WEIR_TRY(open->write(offset, bytes));
-  if ((written_bytes_ += bytes.size()) == size_) {
+  written_bytes_ += bytes.size();
+  if (is_whole()) {
     const std::lock_guard lock(file_mutex_);
     file_.reset();
   }

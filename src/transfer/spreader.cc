@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kAhead = 1s;
 // Small items go side by side from the start, and so fill a long path.
-constexpr uint64_t kAheadBytesMin = 128 << 10;
+constexpr uint64_t kAheadBytesMin = 64 << 10;
 constexpr double kFarQuickerTimes = 3;
 constexpr Duration kMovedAfterMin = 1s;
 
@@ -40,8 +40,6 @@ std::optional<Spreader::Receiver> Spreader::choose(std::span<const Receiver> rec
 }
 
 void Spreader::begin(Item item, Receiver receiver, uint64_t bytes, Duration now) {
-  if (const auto moved = errands_.find(item); moved != errands_.end())
-    records_[moved->second.receiver].seconds_per_byte.reset();
   errands_[item] = {receiver, bytes, bytes, now};
 }
 

@@ -21,12 +21,13 @@ class Spreader {
 
   // Empty if the next item must wait.
   std::optional<Receiver> choose(std::span<const Receiver> receivers, Duration now);
-  // Also moves an item that is under way.
   void begin(Item item, Receiver receiver, uint64_t bytes, Duration now);
   void note_asked(Item item, uint64_t bytes, Duration now);
   // The receiver has this much of it, perhaps from an earlier try.
   void note_had(Item item, uint64_t bytes);
   void end(Item item);
+  // Call it when an item is taken from it, or that might go back to it.
+  void forget_pace_of(Receiver receiver) { records_[receiver].seconds_per_byte.reset(); }
   // One that has nothing to ask for, and would have all of the item far sooner than its present
   // receiver has the rest.
   std::optional<Receiver> far_quicker(Item item, std::span<const Receiver> receivers,

@@ -46,6 +46,10 @@ Result<Outcome> try_to_ask(Socket& socket, Piece& piece, bool wants_more_lines) 
     WEIR_TRY(piece.take({chunk.data(), chunk.size()}));
     left -= chunk.size();
   }
+  // The kernel's times leave out how long this thread has waited for a processor.
+  const Socket::Activity last = socket.last_activity();
+  outcome.on_the_way =
+      std::min(outcome.on_the_way, last.received_at - last.sent_at - answer.held_for);
   return outcome;
 }
 
@@ -61,7 +65,7 @@ Outcome ask_over(Socket& socket, Piece& piece, bool wants_more_lines) {
 Status answer_over(Socket& socket, absl::FunctionRef<Result<Opener>(const Request&)> find) {
   WEIR_ASSIGN(const std::string record, read_frame(socket));
   WEIR_ASSIGN(const Request request, parse_request(record));
-  const Duration asked_at = monotonic_now();
+  const Duration asked_at = socket.last_activity().received_at;
   Extent left = request.ask.extent;
   std::span<char> chunk = chunk_buffer(left.bytes);
   std::shared_ptr<const File> file;

@@ -122,7 +122,7 @@ TEST_F(LastCopies, ASealedSpanIsCopiedThoughThePeersHaveItsTicks) {
   for (const NodeName node : {"o2", "o3"}) world.machine(node).disk.faults.full_under = "/era-0/";
   world.link().divert = [this](const SharedBytes& file) { world.deliver(file, "o1"); };
   world.network.tap = [](std::string_view channel, std::string& message) {
-    if (channel == "office-pieces") message.clear();
+    if (channel == "office-live" || channel == "office-pieces") message.clear();
   };
   world.run_for(5s);
   lose_the_plant();
