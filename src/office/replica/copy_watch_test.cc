@@ -63,7 +63,8 @@ TEST_F(LastCopies, AReplicaWithoutRoomForThemStaysGated) {
 }
 
 TEST_F(LastCopies, OneThatRunsOutOfRoomShowsAsGatedAgain) {
-  world.machine("o1").disk.faults.full_under = "/chains/";
+  // Its cache too. If it solves the chain itself, it would otherwise take each file by a hard link.
+  world.machine("o1").disk.faults.full_under = "/data/c";
   world.run_for(5s);
   lose_the_plant();
   EXPECT_TRUE(world.eventually([&] { return has_alarm(world, "copies_missing"); }));
