@@ -12,6 +12,9 @@ namespace {
 // paths, and TCP shares a port by connections, so these also weigh the needed against the spare.
 constexpr size_t kNeededPiecesMax = 8;
 constexpr size_t kSparePiecesMax = 2;
+// A port that keeps up has few pieces under way. With this many, it takes only two spare ones in
+// all.
+constexpr size_t kCrowdedPieces = 12;
 // Spare pieces aim at a shorter queue, so they give way to needed ones where both share one.
 constexpr Duration kNeededQueue = 50ms;
 constexpr Duration kSpareQueue = 30ms;
@@ -201,7 +204,7 @@ bool Fetcher::ask_for(Group& group) {
   const auto is_needed = [](const auto& one) { return one.second->urgency == Urgency::needed; };
   if (group.pieces >= kGroupPiecesMax ||
       (group.urgency == Urgency::spare && spare_pieces_ >= kSparePiecesMax &&
-       std::ranges::any_of(groups_, is_needed))) {
+       pieces_ >= kCrowdedPieces && std::ranges::any_of(groups_, is_needed))) {
     return false;
   }
   const auto rank = [&](const std::shared_ptr<Path>& path) {
@@ -227,6 +230,7 @@ void Fetcher::ask(Job& job, const std::shared_ptr<Path>& path, Extent extent) {
   Group& group = *job.group;
   group.turn = ++turns_;
   ++group.pieces;
+  ++pieces_;
   spare_pieces_ += group.urgency == Urgency::spare ? 1 : 0;
   path->used_at = now;
   if (bytes_per_s_max_) {
@@ -278,6 +282,7 @@ void Fetcher::ended(Flights::iterator flight, const Outcome& outcome) {
 void Fetcher::stand_down(Flight& flight) {
   if (flight.state != Flight::State::on_the_way) return;
   flight.path->pace(flight.urgency).release(flight.ticket);
+  --pieces_;
   spare_pieces_ -= flight.urgency == Urgency::spare ? 1 : 0;
   flight.state = Flight::State::at_the_disk;
 }

@@ -100,7 +100,8 @@ class Fetcher {
   std::map<std::string, std::shared_ptr<Path>> paths_;
   std::map<std::string, std::shared_ptr<Group>> groups_;
   Flights flights_;
-  size_t spare_pieces_ = 0;  // that take room
+  size_t pieces_ = 0;        // that take room on their paths
+  size_t spare_pieces_ = 0;  // of those
   uint64_t turns_ = 0;
   std::optional<double> bytes_per_s_max_;
   uint64_t fetched_bytes_ = 0;
