@@ -43,16 +43,17 @@ Each backlog is 85% solved after 79 s, and whole after 82 s, which is the limit.
 |---|---|---|---|---|
 | One door, a fixed second, 7 spans under way | 93, 136 | 136, 188 | 148, 148 | 104, 248 |
 | The same with 32 spans | 93, 136 | 136, 188 | 147, 147 | 104, 249 |
-| Two doors, a fixed pair | 92, 136 | 100, 155 | 127, 136 | 91, 236 |
+| Two doors, a fixed pair | 92, 136 | 100, 154 | 127, 136 | 91, 236 |
 | Two doors, all three fetch alike | 92, 92 | 96, 110 | 93, 94 | 91, 96 |
-| One door, the laggard yields | 93, 94 | 98, 120 | 92, 96 | 90, 194 |
-| **Two doors, the laggard yields** | **93, 93** | **92, 117** | **92, 93** | **90, 200** |
-| Three doors, the laggard yields | 93, 94 | 92, 119 | 93, 93 | 89, 183 |
-| The gateway's cache is the second copy | 88, 94 | 90, 118 | 89, 93 | 87, 214 |
+| One door, the laggard yields | 93, 93 | 99, 113 | 94, 94 | 90, 185 |
+| **Two doors, the laggard yields** | **92, 93** | **92, 112** | **92, 93** | **89, 184** |
+| Three doors, the laggard yields | 92, 92 | 92, 112 | 92, 94 | 89, 172 |
+| The gateway's cache is the second copy | 89, 93 | 91, 114 | 89, 93 | 87, 187 |
 
 - Letting all three fetch gains the most. A second door and the laggard's yielding each gain a few seconds beside slow machines. The courier's bound gains nothing here, where storing a span takes 150 ms.
+- **With six nodes, yielding costs the third copies 88 s to gain 2.** Letting them use a port that keeps up took them only from 200 s to 184. We suspect their two connections to each holder, which all of a node's third copies share. That is untested.
 - What remains above the limit fits the rush. A node with two replicas must take 2.9 GB after the last packet, which is 10 s at its port.
-- **The gateway's cache as the second copy** gains 2 to 5 s, and bounds what an idle node as the second copy could gain. A chain would then be readable at one replica only, and would go back if that died. We did not build either.
+- **The gateway's cache as the second copy** gains 1 to 3 s, and bounds what an idle node as the second copy could gain. A chain would then be readable at one replica only, and would go back if that died. We did not build either.
 
 ## What went wrong on the way
 
@@ -62,6 +63,7 @@ Each backlog is 85% solved after 79 s, and whole after 82 s, which is the limit.
 | Pieces may be rounded down to the hash's 32 KiB | Eight pieces were then up to half of the window, and it never grew: 3.2 of 12 MB/s. They are rounded up |
 | A silent holder's trial piece can be any piece | It took the span's first missing bytes, again and again. A trial now reserves nothing |
 | Four slow pieces in a second show a queue | Not where delays scatter between 0 and 600 ms. And the first cure took a filling queue's rising times for scatter. Only falls count now |
+| A span is safe once it has crossed | It can still wait at a slow door. It is now offered again to an idle node that has been three times as quick |
 | Live spans go ahead, so they can all be put | On a thin WAN 5 MB of them waited in a queue that could not be taken back, and crossed again as sealed spans |
 
 ## Costs
@@ -73,10 +75,11 @@ Each replica that was no door fetched each byte once, and pulled none. The old a
 
 ## What is left, in order
 
-1. **`store/exchange`'s downloads**, which carry repairs, moves and compacted files. Keep its listing, and replace `Download`, `PeerFlow` and the chunks by a fetch for each item. `Sink` needs a form that writes to a draft or to memory.
+1. **Third copies on few nodes**, as above. Try more spare pieces to a holder while the port is not crowded.
+2. **`store/exchange`'s downloads**, which carry repairs, moves and compacted files. Keep its listing, and replace `Download`, `PeerFlow` and the chunks by a fetch for each item. `Sink` needs a form that writes to a draft or to memory.
    Plants upgrade one node at a time, so theirs needs a carrier that speaks today's `ChunkOf` with an added length, and pieces of at most 1 MiB. An office uses its port. `ThirdCopy`'s pause then becomes `Urgency::spare`.
-2. **The pool's chunks.** `PoolSurvey` lists the files already, and needs their sizes.
-3. **Rollups**, as a further kind of item that the compactor lends.
-4. **Large live spans**, as offers. `send_bulk`, `PacedWriter` and `LivePace` then go.
-5. **The last reads.** A door still hashes a span that its own node has solved, though the shelf has its digest. Each replica reads a span once more for its checksums, which a sink's observer could do.
-6. `hand_over` and old imports move packets and not spans, and go with the code that they serve.
+3. **The pool's chunks.** `PoolSurvey` lists the files already, and needs their sizes.
+4. **Rollups**, as a further kind of item that the compactor lends.
+5. **Large live spans**, as offers. `send_bulk`, `PacedWriter` and `LivePace` then go.
+6. **The last reads.** A door still hashes a span that its own node has solved, though the shelf has its digest. Each replica reads a span once more for its checksums, which a sink's observer could do.
+7. `hand_over` and old imports move packets and not spans, and go with the code that they serve.

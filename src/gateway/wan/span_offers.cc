@@ -13,6 +13,8 @@ constexpr size_t kNodesInUseMax = 2;
 // A node says after this long how much it has. Each repeat waits twice as long, to spare a thin
 // WAN.
 constexpr Duration kFirstWait = 1s;
+constexpr size_t kFewOffers = 8;  // whose repeats do not wait longer
+constexpr int kFarSoonerTimes = 3;
 constexpr Duration kAnswerWithin = 4s;
 // A node that has written nothing of a chain for this long has a disk that hangs.
 constexpr Duration kStalledAfter = 10s;
@@ -123,7 +125,9 @@ void SpanOffers::answered(const std::string& source, uint64_t number, Duration w
     // Any other error is about the span or its proof, and not about the node.
     Errand errand = withdraw(chain, number);
     if (outcome.ok()) {
-      chain.records[errand.node] = {.progress_at = now()};
+      chain.records[errand.node] = {.progress_at = now(),
+                                    .last_bytes = errand.proof.span.size_bytes,
+                                    .last_took = now() - errand.offered_at};
       chain.delivered_at = now();
       view_.note_transfer(source, errand.node, false);
     }
@@ -148,11 +152,33 @@ void SpanOffers::still_comes(const std::string& source, Errand& errand, Duration
   }
   std::vector<size_t> others = nodes_for(source, false);
   others.resize(std::min(others.size(), kNodesInUseMax));
-  const std::optional<size_t> quicker = chain.spreader.far_quicker(errand.number, others, now());
-  if (!quicker) return poll(source, errand, std::min(2 * waited, PutSealed::kWaitMax));
+  std::optional<size_t> quicker = chain.spreader.far_quicker(errand.number, others, now());
+  if (!quicker) quicker = quicker_door(chain, errand, others);
+  if (!quicker) {
+    const bool is_one_of_few = chain.offered.size() <= kFewOffers;
+    return poll(source, errand,
+                is_one_of_few ? kFirstWait : std::min(2 * waited, PutSealed::kWaitMax));
+  }
+  record.last_bytes = 0;
   if (errand.was_asked_for && has_bytes == 0) note_failure(source, errand.node);
   chain.spreader.forget_pace_of(errand.node);
   offer(source, withdraw(chain, errand.number), *quicker);
+}
+
+// A span that has crossed can still wait long at a slow node, and the chain with it. An idle node
+// that has delivered one like it far sooner is worth a second crossing.
+std::optional<size_t> SpanOffers::quicker_door(const Chain& chain, const Errand& errand,
+                                               const std::vector<size_t>& nodes) const {
+  for (const size_t node : nodes) {
+    const auto record = chain.records.find(node);
+    const auto is_there = [&](const auto& offer) { return offer.second.node == node; };
+    if (record != chain.records.end() && std::ranges::none_of(chain.offered, is_there) &&
+        2 * record->second.last_bytes >= errand.proof.span.size_bytes &&
+        now() - errand.offered_at >= kFarSoonerTimes * record->second.last_took) {
+      return node;
+    }
+  }
+  return std::nullopt;
 }
 
 // While no other node does better, the WAN may be at fault.

@@ -38,6 +38,9 @@ class SpanOffers {
     Duration progress_at{};
     Duration failed_at = Duration::min();
     Duration shunned_for{};
+    // Of the last span that it has delivered.
+    uint64_t last_bytes = 0;
+    Duration last_took{};
   };
   struct Chain {
     std::multimap<SpanId, Errand> waiting;
@@ -60,6 +63,8 @@ class SpanOffers {
   void answered(const std::string& source, uint64_t number, Duration waited,
                 const Result<Outcome>& outcome);
   void still_comes(const std::string& source, Errand& errand, Duration waited, uint64_t has_bytes);
+  std::optional<size_t> quicker_door(const Chain& chain, const Errand& errand,
+                                     const std::vector<size_t>& nodes) const;
   Errand withdraw(Chain& chain, uint64_t number);
   void note_failure(const std::string& source, size_t node);
   void fail_over(const std::string& source, uint64_t number, const Status& why);
