@@ -26,9 +26,7 @@ constexpr std::array kChannels = {"log",
                                   "office-questions",
                                   "office-files",
                                   "span-chunks",
-                                  "live",
-                                  "office-live",
-                                  "office-pieces-asks"};
+                                  "live"};
 
 // The same input with the fields set that only a hard-pressed office sends.
 std::string under_strain(const std::string& input) {

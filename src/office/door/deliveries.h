@@ -1,35 +1,30 @@
 // Gets each span to a majority of its chain's replicas.
 //
-// A live span is sent to all of them. A sealed one is offered to all, and each fetches it at its
-// own pace, from this node or from a peer that has it by then. So the quickest two make the
-// majority, and nobody has to choose them.
+// New data goes to all of them. A backlog goes to two, and the third copies it from those when the
+// office has room. The door stays with its two until one fails, or the third is far faster: the
+// third must first copy all that it has missed, so a change costs a slow office dearly.
 #pragma once
 
+#include "office/door/piece_sender.h"
 #include "office/door/stock.h"
 
 namespace weir::office {
-
-// A span whose proof has been checked.
-struct Parcel {
-  std::string source;
-  SpanQuestion of;
-  std::string live_bytes;
-  std::string path;  // of a sealed one
-  std::shared_ptr<const File> file;
-  bool may_be_old = false;  // as in SpanOffer
-};
 
 // Lives on the loop, as long as its node. All that it is given must outlive it.
 class Deliveries {
  public:
   using Done = Callback<Result<gateway::Need>>;
 
-  Deliveries(Environment environment, DoorCalls& calls, const Directory& directory,
-             const Roster& roster);
+  Deliveries(Environment environment, Calls& pieces, const Directory& directory,
+             const Roster& roster)
+      : environment_(environment), pieces_(pieces), directory_(directory), roster_(roster) {}
 
-  // The source must be enrolled.
+  // The source must be enrolled, here and below.
   void deliver(Parcel parcel, Done done);
+  void tick();
 
+  // The replicas that get the chain's backlog.
+  std::vector<NodeName> fed(const std::string& source) const;
   bool has_backlog(const std::string& source) const;
   // Whether spans have been under way without a pause for some time.
   bool is_busy(const std::string& source) const;
@@ -40,8 +35,8 @@ class Deliveries {
   struct Delivery;
   using DeliveryPtr = std::shared_ptr<Delivery>;
   struct Chain {
-    // Each is lent for as long as a replica has yet to answer its offer.
-    std::multimap<SpanId, std::shared_ptr<const File>> lent;
+    std::map<NodeName, Duration> failed_at;  // in this backlog
+    std::map<NodeName, std::multiset<Range>> coming;
     Duration backlog_at = Duration::min();
     Duration unanswered_at = Duration::min();
     Duration busy_since{};
@@ -49,14 +44,21 @@ class Deliveries {
   };
 
   Duration now() const { return environment_.runtime.now(); }
-  void send_to(const NodeName& node, const DeliveryPtr& delivery, int attempt);
+  ChainPeers peers_of(const std::string& source) const;
+  std::vector<NodeName> ranked_takers(const std::string& source) const;
+  void send_to(const NodeName& node, const DeliveryPtr& delivery);
+  void send_to_spare(const DeliveryPtr& delivery);
+  void watch_second(const DeliveryPtr& delivery, Duration period);
+  void tell_coming(const std::string& source, const NodeName& node);
+  PieceSender& sender_to(const NodeName& node);
   void answered(const NodeName& node, const DeliveryPtr& delivery, const Result<Holding>& answer);
   void settle(Delivery& delivery);
 
   Environment environment_;
-  DoorCalls& calls_;
+  Calls& pieces_;
   const Directory& directory_;
   const Roster& roster_;
+  std::map<NodeName, PieceSender> senders_;
   std::map<std::string, Chain> chains_;
 };
 
