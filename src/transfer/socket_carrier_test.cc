@@ -1,5 +1,4 @@
 #include <gtest/gtest.h>
-#include <unistd.h>
 
 #include <random>
 
@@ -30,7 +29,8 @@ class OverSockets : public testing::Test {
   }
 
   FileSystem& fs_ = posix_file_system();
-  const std::string folder_ = fmt::format("{}/weir-transfer-{}", testing::TempDir(), getpid());
+  const std::string folder_ =
+      fmt::format("{}/weir-transfer-{}", testing::TempDir(), std::random_device()());
   const std::string item_ = folder_ + "/item";
   std::string bytes_;
   int copies_ = 0;
