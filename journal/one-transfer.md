@@ -73,13 +73,27 @@ Each backlog is 85% solved after 79 s, and whole after 82 s, which is the limit.
 A backlog of 0.67 GB through a gateway into three nodes cost the office 15.6 CPU-s a GB, for an aim of 11, and all rows were equal. That was at a load of 200, with the live data of 32 s, and before spans were hashed as they came.
 Each replica that was no door fetched each byte once, and pulled none. The old and new ways have not been timed in turn.
 
+## The switch is built, and is not in use
+
+Commits 597d3f3b to a8ffa58d move backlogs, third copies and both window fetches to the transfer, and delete what that replaces. They also end a leak: today any gateway's token can fetch any chain's recent spans.
+Commit b4b131e4 takes them out again, because three of the office's tests fail with them.
+
+| Test | What is known |
+|---|---|
+| `AResendAtFullRateWorksTheFirstTimeToo` | It fails on all seven seeds tried. The WAN is full for 36 s, and 336 positions of the gap then never come, though the cache has room. Probably the last encore passed while the cache was full. One door, and the courier's old rules for live spans, do not help |
+| `StormInAPendingRuling`, seed 17 | A ruling is not carried out. It passed on three earlier bases. Not traced |
+| `AnEarlierOneIsKeptThoughALaterOneIsShown` | It fails on half of eight other seeds, with or without the switch. The first `admit` leaves out a run that a second one takes |
+
+Before its last commit, the switch passed 100 seeds of the simulator, the storms with gateways and liars, and the tests of slow offices on real processes.
+
 ## What is left, in order
 
-1. **Third copies on few nodes**, as above. Try more spare pieces to a holder while the port is not crowded.
-2. **`store/exchange`'s downloads**, which carry repairs, moves and compacted files. Keep its listing, and replace `Download`, `PeerFlow` and the chunks by a fetch for each item. `Sink` needs a form that writes to a draft or to memory.
+1. **Revert b4b131e4,** and mend those three. Then time the old and new ways in turn, and check that the simulator still finds the planted bug `trust-a-gateways-sealed-proof`.
+2. **Third copies on few nodes**, as above. Try more spare pieces to a holder while the port is not crowded.
+3. **`store/exchange`'s downloads**, which carry repairs, moves and compacted files. Keep its listing, and replace `Download`, `PeerFlow` and the chunks by a fetch for each item. `Sink` needs a form that writes to a draft or to memory.
    Plants upgrade one node at a time, so theirs needs a carrier that speaks today's `ChunkOf` with an added length, and pieces of at most 1 MiB. An office uses its port. `ThirdCopy`'s pause then becomes `Urgency::spare`.
-3. **The pool's chunks.** `PoolSurvey` lists the files already, and needs their sizes.
-4. **Rollups**, as a further kind of item that the compactor lends.
-5. **Large live spans**, as offers. `send_bulk`, `PacedWriter` and `LivePace` then go.
-6. **The last reads.** A door still hashes a span that its own node has solved, though the shelf has its digest. Each replica reads a span once more for its checksums, which a sink's observer could do.
-7. `hand_over` and old imports move packets and not spans, and go with the code that they serve.
+4. **The pool's chunks.** `PoolSurvey` lists the files already, and needs their sizes.
+5. **Rollups**, as a further kind of item that the compactor lends.
+6. **Large live spans**, as offers. `send_bulk`, `PacedWriter` and `LivePace` then go.
+7. **The last reads.** A door still hashes a span that its own node has solved, though the shelf has its digest. Each replica reads a span once more for its checksums, which a sink's observer could do.
+8. `hand_over` and old imports move packets and not spans, and go with the code that they serve.
