@@ -7,6 +7,7 @@ from test_store import span_files
 
 from harness import wait_until, weir
 from harness.clocks import Clocks
+from harness.known import expect, known_bug
 from harness.releases import SECOND
 
 VALUES = "SELECT value FROM samples WHERE key = 'm' ORDER BY time"
@@ -228,3 +229,46 @@ def position_on(cluster, node):
 
 def states_of(cluster):
     return [replica["state"] for replica in cluster.chain()["replica_details"]]
+
+
+@known_bug("--order before names no risk for a gap in the history that it admits")
+def test_admitting_an_older_history_names_its_gap(start_cluster, tmp_path):
+    cluster = start_cluster(
+        settings={"budget.outage": "3s", "budget.catch_up": "2s", "budget.outages": 1}
+    )
+    plant = cluster.substations[0]
+
+    def swap(keep, restore):
+        def act(node):
+            node.back_up(tmp_path / keep / node.name)
+            node.restore(tmp_path / restore / node.name)
+
+        with_all_stopped(plant.nodes, act)
+
+    def answer():
+        words = ("source", "new-lineage", "s01", "--reason", "late", "--order", "before")
+        done = weir(*words, *cluster.office[0].target, check=False)
+        return (done.returncode == 0 or "old-gap" in done.stderr) and done
+
+    plant.write("m value=1 1")
+    cluster.wait_current(plant)
+    with_all_stopped(plant.nodes, lambda node: node.back_up(tmp_path / "monday" / node.name))
+    plant.faults(mode="blackhole")
+    plant.write("m value=2 2")
+    time.sleep(8)
+    plant.outlast_repeats()
+    time.sleep(5)
+    swap("old", "monday")
+    time.sleep(1)
+    plant.faults(mode="pass")
+    plant.write("m value=3 3")
+    cluster.wait_current(plant)
+    swap("new", "old")
+    plant.write("m value=4 4")
+    cluster.wait_for_state("s01", "forked")
+    time.sleep(6)
+    swap("ended", "new")
+    time.sleep(4)
+    if wait_until(answer, "a ruling").returncode == 0:
+        wait_until(lambda: [4] in cluster.rows(VALUES), "the admission")
+        expect([2] in cluster.rows(VALUES), "a saved sample is missing, and no risk was named")
