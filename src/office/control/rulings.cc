@@ -17,6 +17,8 @@ namespace {
 constexpr size_t kDiscardsRemembered = 1024;
 // A running plant's head takes no longer than this to reach the directory's leader.
 constexpr Duration kHeadIsCurrentFor = 3s;
+// By then a running plant has sealed a tick, and sent the sealed span.
+constexpr Duration kSealComesWithin = 90s;
 
 std::string argument(const OfficeCommand& command, const std::string& name) {
   const auto found = command.arguments.find(name);
@@ -246,6 +248,16 @@ std::vector<Risk> risks_of(const std::vector<Admission>& runs, const Witnesses& 
   return risks;
 }
 
+// A tick that a replica has copied from a peer comes without the head that proved it. If the plant
+// has passed its positions since the ruling, its next sealed span shows whose it is.
+bool awaits_proof(const BreakRecord& ruled, const Successor& successor) {
+  return successor.left_out && !accept({{.name = "third-history"}}, ruled.accepted).ok() &&
+         Range{ruled.followed->head.position, successor.rival->head.position}.covers(
+             *successor.left_out) &&
+         successor.silent_for.value_or(Duration::max()) <= kHeadIsCurrentFor &&
+         successor.facts.log_time - ruled.facts.log_time < kSealComesWithin;
+}
+
 // An era for each run, and one in which the followed history goes on from where `replica` stands.
 SourceRecord after_admission(SourceRecord source, const ReplicaReport& replica) {
   BreakRecord ruled = *std::exchange(source.pending_break, std::nullopt);
@@ -387,6 +399,7 @@ std::optional<std::string> reason_to_drop_ruling(const std::string& name,
   // Giving up a gap can hide a parting, and that gap was accepted.
   if (!source.breaks.empty() && source.breaks.back().facts.wall_ns == ruled.facts.wall_ns)
     successor->parting_unseen = false;
+  if (awaits_proof(ruled, *successor)) successor->left_out.reset();
   const Status accepted = accept(risks_of(*successor, name), ruled.accepted).status();
   if (accepted.ok()) return std::nullopt;
   return fmt::format("a risk has shown since the ruling on {}. {}", name, message_of(accepted));
@@ -402,7 +415,8 @@ std::optional<SourceRecord> after_next_break(SourceRecord source, const Witnesse
     source.pending_break.reset();
   } else {
     const std::optional<Successor> successor = successor_among(witnesses);
-    if (!successor || !successor->rival) return std::nullopt;
+    if (!successor || !successor->rival || awaits_proof(*source.pending_break, *successor))
+      return std::nullopt;
     record.facts = successor->past_gap.value_or(successor->facts);
     sign(record.facts, source.pending_break->facts);
     if (!successor->past_gap) {
