@@ -35,6 +35,12 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [The smallest link that can keep the promises](the-smallest-link.md)
 - [One code for the window: a sweep and fresh mixes](window-code.md)
 - [Riders: short outages on a full link](riders.md)
+- [Two sweeps, which end the rush](two-sweeps.md)
+- [A leader on a busy machine](busy-sender.md)
+- [Telling a delay from a rate](delay-or-rate.md)
+- [One call for a resend](encores.md)
+- [The receiving pipeline](receiving-pipeline.md)
+- [Refusing plants up to release 0.3](refusing-old-plants.md)
 - [Many chains catching up at once](fleet-catch-up.md)
 - [What stops a catch-up's last targets](catch-up-costs.md)
 - [What each byte across the diode costs](byte-cost.md)
@@ -61,6 +67,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [Where an office node's peers are](addresses.md)
 - [From the diode to the replicas](intake.md)
 - [Whole spans to two replicas](door.md)
+- [One transfer for everything that moves spans](one-transfer.md)
 - [Solving once, in a gateway](gateway.md)
 - [What a gateway costs, and what it sends](gateway-costs.md)
 - [Office replicas without a leader](office-replicas.md)
@@ -74,6 +81,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [What the office spends on a sample](office-cost.md)
 - [What keeps a sample from 900 and 550 ns](cost-of-a-sample.md)
 - [What a chain costs, with a thousand of them](a-thousand-chains.md)
+- [A chain that does nothing should cost nothing](resting-chains.md)
 
 ## Forks
 

@@ -142,12 +142,13 @@ def test_a_runaway_is_killed_and_replication_goes_on(start_cluster, limit, value
         assert node.sql("SELECT 1")["rows"] == [[1]]
 
 
-def test_a_statement_ends_with_its_client_and_a_worker_with_its_node(cluster):
-    node = cluster.office[0]
+def test_a_statement_ends_with_its_client_and_a_worker_with_its_node(start_cluster):
+    node = start_cluster(settings={"sql.workers": 1}).office[0]
     connection = send(node, ENDLESS)
     worker = busy_worker(node)
     connection.close()
     wait_until(lambda: is_at_rest(worker), "the abandoned statement's end")
+    assert node.sql("SELECT 1")["rows"] == [[1]]  # so its place is free
 
     used_s = sum(process_stat(pid).user_s for pid in workers(node))
     connection = send(node, ENDLESS)
