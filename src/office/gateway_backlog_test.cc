@@ -191,11 +191,9 @@ TEST_F(TwoChainsThroughAGateway, ABackFillAtOneDelaysNotTheOther) {
     EXPECT_NE(world_.chain().report.state, ChainState::silent);
   };
   for (int second = 0; second < 20; ++second) run_a_second();
-  // What is left takes half a minute on the WAN, of which live data and heads have a tenth.
   const Position head = world_.plant().store().applied().position;
-  const double left_s = static_cast<double>(waiting_bytes()) / (0.9 * gateway_.wan().bytes_per_s);
-  for (int second = 0; second < left_s && world_.chain().applied < head; ++second) run_a_second();
-  ASSERT_GE(world_.chain().applied, head);
+  for (int second = 0; second < 30 && world_.chain().applied < head; ++second) run_a_second();
+  ASSERT_GE(world_.read().value().snapshot->last().position, head);
   EXPECT_TRUE(world_.catches_up());
 }
 

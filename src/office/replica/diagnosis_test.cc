@@ -214,9 +214,16 @@ TEST(Diagnosis, OneReplicasClockThatStepsForwardIsNoSuspend) {
   World world({});
   world.run_for(5s);
   const NodeName stepper = world.replicas().front();
-  // A node takes no files just after such a step, and this diode would not offer them again.
+  // A node may refuse files just after such a step. A diode then turns to another.
+  const Duration stepped_at = world.scheduler.now();
   world.link().divert = [&, other = world.replicas().back()](const SharedBytes& file) {
-    world.deliver(file, other);
+    world.machine(stepper).post([&, file, other] {
+      world.office(stepper).take_file(file, [&, file, other](const Result<Receipt>& receipt) {
+        if (receipt.ok() && !receipt->cut_off) return;
+        EXPECT_LT(world.scheduler.now() - stepped_at, 1s);
+        world.deliver(file, other);
+      });
+    });
   };
   world.machine(stepper).wall_origin_ns += Duration(1h).count();
   for (int turn = 0; turn < 20; ++turn, world.run_for(100ms)) {
