@@ -80,3 +80,46 @@ Six office machines at a quarter of the rate and link, without gateways, took 94
 
 The question for separate machines: do these three changes end the rush and the one slow path at full size, where hosts withhold time and ports are short? One machine cannot hold the 134 GB three times, and did not show the tail before.
 The set-up must be the same as above, to compare.
+
+There were two runs, one after the other on the same 35 machines. In each, all 60.8 billion rows were equal.
+
+- **Without the transfer** is commit 3146f3b2, which has the two sweeps and the pipelines at both ends. **It took 159 s.**
+- **With the transfer** is the switch of commits 597d3f3b to a8ffa58d, built just before their last rebase. **It took 101.6 s, or 1.29 times the limit.** That switch is [not in use](one-transfer.md), because three tests fail with it.
+
+| Seconds until half, 90% and the last chain | 0.4.1, on other machines | Without the transfer | With it |
+|---|---|---|---|
+| the link has carried a backlog's bytes | | 78, 80, 81 | 78, 78, 78 |
+| half is solved | 75, 85, 98 | 66, 69, 71 | 65, 70, 70 |
+| 85% is solved | | 83, 85, 87 | 83, 84, 85 |
+| 99% is solved | 88, 100, 132 | 85, 88, 89 | 85, 86, 86 |
+| 99% has left the gateway | 116, 165, 195 | 117, 150, 153 | 90, 95, 97 |
+| **the chain is current** | **121, 172, 201** | **121, 156, 159** | **94, 101, 102** |
+| all replicas have it | 156, 226, 226 | 162, 198, 207 | 101, 106, 108 |
+
+| Up to the 90% | Weir computes | Sending, and other programs | Waiting for a disk | Withheld by the host | Idle | Network, MB/s | Disk, MB/s |
+|---|---|---|---|---|---|---|---|
+| Sites, without | 18% | 4% | 1% | 7%, at most 32 | 70% | 68 out | 94 |
+| Sites, with | 21% | 5% | 1% | 2%, at most 8 | 71% | 110 out | 146 |
+| Office, without | 10% | 11% | 0% | 12%, at most 33 | 67% | 110 in, 74 out | 110 |
+| Office, with | 17% | 14% | 0% | 10%, at most 32 | 58% | 192 in, 138 out | 192 |
+
+| | 0.4.1 | Without the transfer | With it | Aim |
+|---|---|---|---|---|
+| Gateway, CPU-s a GB until the 90% | 13.3 | 11.6 | 9.6 | 5 |
+| Bytes that it writes for each | 2.7 | 1.55 | 1.54 | |
+| Plant's three nodes, CPU-s a GB, with live data | | 7.4 | 4.4 | |
+| Office, CPU-s a GB until the 90% | 26.1 | 20.0, for 2.7 copies | 21.7, for 3.0 | 11 |
+| Queries refused | 38 of 7,432 | none of 5,900 | none of 4,640 | none |
+| Short query with `source`, median and slowest 1%, ms | 22; 249 | 29; 686 | 36; 350 | |
+| The same without | 76; 8,430 | 75; 15,223 | 102; 10,117 | 250 |
+| Lag once current, median and p99, s | 0.19; 1.0 | 0.19; 0.46 | 0.17; 0.40 | 0.25 |
+| A small sync at the office, p99, ms | | 13.4 | 7.8 | |
+
+**What each change gains.** The two sweeps and the pipelines bring the last chain's solving from 132 s to 89. A site with 32% of its time withheld now filled its link to within 3%.
+But the median chain gained nothing, because it still waits for its one path into the office. The transfer ends that wait, and with it most of the tail: from the 90% to the last is 1 s, and chains with a replica
+that lost 29% of its time were current after 91 and 94 s. The run with the transfer had no site that was slowed by more than 8%, so a slow site beside the transfer is still unmeasured, and part of its gain may be luck.
+
+**What stands between 102 s and 90.** Solving ends at 85 to 86 s, and half of a backlog still comes out in the last 20 s. Office machines took 192 MB/s as a mean, of the 250 to 311 that they can, and they spent that on third copies too.
+The last three chains each had a replica with 17 or 31% withheld, though others with such a replica were quick. That was not traced. So the next steps are to solve earlier, and to hold third copies back in the last seconds.
+
+**Readers are no better.** A query without `source` still waits for the slowest chain, and one chain raised `chain_unreadable` in each run. That is [the board's](board.md) job. The syncs here are quick enough for it.
