@@ -325,5 +325,22 @@ TEST_F(OrderOfHistories, SoItIsIfItsClockIsSlowByLessThanItsBackupIsOld) {
   EXPECT_FALSE(has_a_seam());
 }
 
+TEST_F(OrderOfHistories, TheStatusTakesNoTimeFromAReplicaThatIsStuckBeforeTheBreak) {
+  world.run_for(3s);
+  world.machine("o3").disk.faults.capacity_bytes = 1;
+  world.run_for(3s);
+  lose_the_plant();
+  restore_with_a_clock_slow_by(1h);
+  ASSERT_TRUE(world.eventually(
+      [&] { return rule(world, "new-lineage", "late-files,absent-replica").ok(); }, 40s));
+  world.run_for(5s);
+  for (int looks = 0; looks < 20; ++looks, world.run_for(100ms)) {
+    ASSERT_TRUE(world.read_on("o1").value().status.withholds_time());
+    for (const NodeName& node : world.up())
+      ASSERT_EQ(world.office(node).overview().chains.at(0).report.complete_through_ns,
+                std::nullopt);
+  }
+}
+
 }  // namespace
 }  // namespace weir::office

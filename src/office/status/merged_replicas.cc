@@ -45,6 +45,12 @@ void add_too_slow_alarm(const ChainReport& replica, ChainReport& chain) {
     std::ranges::copy_if(replica.alarms, std::back_inserter(chain.alarms), is_it);
 }
 
+// A replica that has not come to a break still gives the time which the ruling took back.
+bool is_taken_back(std::optional<int64_t> through_ns, const SeenReplica& best) {
+  const std::optional<WithheldTime>& withheld = best.progress->withheld;
+  return withheld && withheld->doubt == TimeDoubt::ruling && through_ns <= withheld->through_ns;
+}
+
 // A replica that has just restarted has the data, but not yet the figures.
 ChainReport merge(const std::vector<const SeenReplica*>& reports, const SeenReplica& best) {
   ChainReport chain = best.chain;
@@ -54,7 +60,7 @@ ChainReport merge(const std::vector<const SeenReplica*>& reports, const SeenRepl
   for (const SeenReplica* report : reports) {
     const bool no_further = report->is_open() && report->position <= best.position;
     const bool alike = no_further && report->chain.state == chain.state;
-    if (no_further) {
+    if (no_further && !is_taken_back(report->chain.complete_through_ns, best)) {
       chain.complete_through_ns =
           std::max(chain.complete_through_ns, report->chain.complete_through_ns);
     }
