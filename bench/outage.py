@@ -73,7 +73,7 @@ def parse_arguments(
     parser.add_argument("--plant-dir", help="like --dir, for the plants' data")
     parser.add_argument("--office", type=int, default=6, help="nodes")
     parser.add_argument("--gateways", type=int, default=0, help="between diodes and office")
-    parser.add_argument("--peer-mbit", type=float, help="from its peers to each node; needs root")
+    parser.add_argument("--peer-mbit", type=float, help="of each node's peer port; needs root")
     parser.add_argument("--own-network", action="store_true", help=argparse.SUPPRESS)
     parser.add_argument("--outage", type=int, default=8 * 3600, help="seconds")
     parser.add_argument("--budget", type=int, help="seconds; by default the history and the outage")

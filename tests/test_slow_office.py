@@ -9,7 +9,7 @@ import tomllib
 
 from harness import wait_until
 from harness.site import free_hosts
-from harness.throttle import Throttle
+from harness.throttle import Direction, Throttle
 
 # The backlog is about 40 MB, so the link brings it five times as fast as a peer port takes it.
 BACKLOG = {"rate": 20_000, "duration": "230s", "incompressible": True}
@@ -20,11 +20,12 @@ DROPPED = ("weir_office_overflow_bytes_total", "weir_office_dropped_bytes_total"
 
 def slow_down(nodes, stack, queue_s=0):
     """Moves each node's peer port, and puts a throttle where the others still look for it."""
+    into = {node.name: Direction(PEER_BYTES_PER_S, queue_s) for node in nodes}
     for node, hidden in zip(nodes, free_hosts(len(nodes)).split(",")):
         known = tomllib.loads((node.folder / "weir.toml").read_text())["node"]["peer_listen"]
         node.restart("--set", f"node.peer_listen={hidden}")
         ports = (int(address.rpartition(":")[2]) for address in (known, hidden))
-        stack.enter_context(Throttle(*ports, PEER_BYTES_PER_S, queue_s))
+        stack.enter_context(Throttle(node.name, *ports, into))
 
 
 def build_backlog(cluster, start_load):

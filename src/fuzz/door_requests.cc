@@ -18,8 +18,8 @@ namespace {
 
 using namespace gateway;
 
-constexpr std::array kVerbs = {Look::kVerb,  Hear::kVerb,      Ask::kVerb,  PutLive::kVerb,
-                               Piece::kVerb, PutSealed::kVerb, Fetch::kVerb};
+constexpr std::array kVerbs = {Look::kVerb,    Hear::kVerb,      Ask::kVerb,
+                               PutLive::kVerb, PutSealed::kVerb, Fetch::kVerb};
 
 // A few live spans, and then the sealed one that they make.
 const std::vector<SpanPtr>& spans() {
@@ -56,12 +56,11 @@ std::vector<std::string> requests() {
     const std::string bytes = **span->bytes();
     const SpanProof proof =
         SpanProof::sign(source(), {id_of(*span), packet_hash(bytes)}, origin_of(manifest), keys);
-    made.insert(
-        made.end(),
-        {input_of(Ask{source(), {{proof.span, proof.origin}}}),
-         input_of(Hear{{{source(), head, 1, false, {{proof, bytes}}}}}),
-         input_of(PutLive{source(), {proof, bytes}}), input_of(Piece{source(), proof.span}, bytes),
-         input_of(PutSealed{source(), proof}), input_of(Fetch{source(), proof.span})});
+    made.insert(made.end(), {input_of(Ask{source(), {{proof.span, proof.origin}}}),
+                             input_of(Hear{{{source(), head, 1, false, {{proof, bytes}}}}}),
+                             input_of(PutLive{source(), {proof, bytes}}),
+                             input_of(PutSealed{source(), proof}, bytes),
+                             input_of(Fetch{source(), proof.span, head})});
   }
   return made;
 }
@@ -98,6 +97,16 @@ std::vector<std::string> handed() {
   return made;
 }
 
+// Answers each request for a piece with what follows the record of the input.
+struct WayBack final : transfer::Carrier {
+  void carry(const std::string& /*holder*/, const transfer::PiecePtr& piece) override {
+    const transfer::Extent extent = piece->ask().extent;
+    piece->take_answer(bytes.substr(std::min(extent.offset, bytes.size()), extent.bytes), 1ms);
+  }
+
+  std::string bytes;
+};
+
 class LoneOffice {
  public:
   LoneOffice() {
@@ -111,8 +120,12 @@ class LoneOffice {
   }
 
   void serve(std::string_view input) {
-    office_->door_server().serve("g", kVerbs[static_cast<uint8_t>(input[0]) % kVerbs.size()],
-                                 std::string(input.substr(1)), [](const std::string&) {});
+    ByteReader body(input.substr(1));
+    body.sized();
+    way_back_.bytes = body.rest();
+    office_->door_server().serve("g", way_back_,
+                                 kVerbs[static_cast<uint8_t>(input[0]) % kVerbs.size()],
+                                 input.substr(1), [](const std::string&) {});
     settle();
     for (const SpanPtr& stored : office_->replica(source())->store().spans_after({})) {
       WEIR_CHECK(std::ranges::count(spans(), stored->header(), &Span::header) > 0);
@@ -144,10 +157,11 @@ class LoneOffice {
   fake::Machine machine_{network_, "a"};
   fake::Machine peer_{network_, "b"};
   office::Calls peer_calls_{peer_.environment(), "office-files"};
+  WayBack way_back_;
   std::unique_ptr<office::Office> office_;
 };
 
-// A sealed span takes several requests, and one that is stored cannot be forged any more.
+// A span that is stored cannot be forged any more.
 LoneOffice& next_office() {
   constexpr int kRequestsPerLife = 50;
   static std::optional<LoneOffice> office;

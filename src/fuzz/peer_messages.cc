@@ -26,7 +26,9 @@ constexpr std::array kChannels = {"log",
                                   "office-questions",
                                   "office-files",
                                   "span-chunks",
-                                  "live"};
+                                  "live",
+                                  "office-live",
+                                  "office-pieces-asks"};
 
 // The same input with the fields set that only a hard-pressed office sends.
 std::string under_strain(const std::string& input) {

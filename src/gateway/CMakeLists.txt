@@ -1,1 +1,1 @@
-weir_module(gateway weir_link weir_node weir_net weir_base)
+weir_module(gateway weir_link weir_transfer weir_node weir_net weir_base)

@@ -22,9 +22,15 @@ constexpr Duration kRefusalStandsForMax = 10min;
 constexpr Duration kNewerProofAfter = 5s;
 // Of each kind. Their transfers, checks and syncs should overlap, and small ones fill a long WAN.
 constexpr size_t kPutsMax = 64;
-constexpr uint64_t kPutBytesMax = 128 << 20;
+// A put ends about a second after it began, so this is also the most that moves in a second.
+constexpr uint64_t kSealedPutBytesMax = 768 << 20;
+constexpr uint64_t kLivePutBytesMax = 128 << 20;  // these are in memory
+// A put cannot be taken back when a sealed span makes it needless. So beyond this, only as many
+// bytes of live spans wait for a WAN as have crossed it in the last second.
+constexpr uint64_t kLivePutBytesMin = 128 << 10;
 // A WAN that keeps up with the solver has pauses well within this time.
 constexpr Duration kBacklogLastsAfter = 5s;
+constexpr Duration kBacklogJudgedAfter = 1500ms;
 // A quiet chain's sealed spans can overlap on a WAN that another chain fills. Holding its live
 // spans back for so little would only make more of them cross.
 constexpr uint64_t kBacklogBytesMin = 64'000;
@@ -78,13 +84,20 @@ void Courier::note_live_spans(const Manifest& manifest) {
   }
 }
 
+// Whether sealed spans have been under way for long, or at their pace so far will be.
+bool Courier::backlog_lasts() const {
+  if (!backlog_since_) return false;
+  const Duration took = runtime_.now() - *backlog_since_;
+  return took >= kBacklogLastsAfter ||
+         (took >= kBacklogJudgedAfter &&
+          sealed_.bytes_under_way * (took / 1ms) > backlog_bytes_ * (kBacklogLastsAfter / 1ms));
+}
+
 // The office could only hold a live span behind the backlog. Meanwhile that would take the
 // backlog's room on the WAN, and later cross again as a part of its sealed span.
 bool Courier::waits_for_backlog(Position last) const {
-  if (!office_.is_remote() || !backlog_since_ || sealed_.bytes_under_way < kBacklogBytesMin ||
-      runtime_.now() - *backlog_since_ < kBacklogLastsAfter) {
+  if (!office_.is_remote() || sealed_.bytes_under_way < kBacklogBytesMin || !backlog_lasts())
     return false;
-  }
   return std::ranges::any_of(sealed_.under_way, [&](const SpanId& sealed) {
     return sealed.range.last <= last && !stock()->rows.covers(sealed.range);
   });
@@ -310,10 +323,22 @@ void Courier::answered(const SpanId& span, const Result<Need>& need) {
   }
 }
 
+bool Courier::has_room(const Queue& queue) {
+  uint64_t bytes_max = &queue == &live_ ? kLivePutBytesMax : kSealedPutBytesMax;
+  if (&queue == &live_ && office_.is_remote()) {
+    while (!live_puts_.empty() && live_puts_.front().first < runtime_.now() - 1s)
+      live_puts_.pop_front();
+    uint64_t crossed_bytes = 0;
+    for (const auto& [at, bytes] : live_puts_) crossed_bytes += bytes;
+    bytes_max = std::min(bytes_max, kLivePutBytesMin + crossed_bytes);
+  }
+  return queue.under_way.size() < kPutsMax && queue.bytes_under_way < bytes_max;
+}
+
 void Courier::put_more() {
   for (Queue* queue : {&live_, &sealed_}) {
-    while (queue->under_way.size() < kPutsMax && queue->bytes_under_way < kPutBytesMax &&
-           !queue->spans.empty() && was_open_ && is_open() && !herald_.is_introducing()) {
+    while (!queue->spans.empty() && has_room(*queue) && was_open_ && is_open() &&
+           !herald_.is_introducing()) {
       const SpanId span = *queue->spans.begin();
       const bool is_needless = is_in_stock(span) || !origin_of(span);
       if (!is_needless && queue == &live_ && waits_for_backlog(span.range.last)) break;
@@ -368,12 +393,14 @@ void Courier::was_put(const SpanId& span, const Result<Need>& need) {
   queue_of(span).bytes_under_way -= span.size_bytes;
   if (span.kind == SpanKind::sealed && office_.is_remote() && absl::IsUnavailable(need.status()))
     sealed_wait_until_ = runtime_.now() + kRetryAfter + 2 * kSurveyEvery;
+  if (span.kind == SpanKind::live && office_.is_remote() && need.ok())
+    live_puts_.emplace_back(runtime_.now(), span.size_bytes);
   errands_.at(span).was_put |= need.ok();
   if (need.ok()) errands_.at(span).failing_since.reset();
   if (need.ok() && span.kind == SpanKind::sealed && office_.is_remote() && backlog_since_) {
     backlog_bytes_ += span.size_bytes;
     const Duration took = runtime_.now() - *backlog_since_;
-    if (took >= kBacklogLastsAfter) backlog_bytes_per_s_ = backlog_bytes_ * 1000 / (took / 1ms);
+    if (backlog_lasts()) backlog_bytes_per_s_ = backlog_bytes_ * 1000 / (took / 1ms);
   }
   answered(span, need);
   put_more();

@@ -91,7 +91,9 @@ class Courier {
   Queue& queue_of(const SpanId& span) { return span.kind == SpanKind::live ? live_ : sealed_; }
   bool has_been_sent_all_rows(const SpanId& span, const Stock& stock) const;
   bool is_in_stock(const SpanId& span) const;
+  bool backlog_lasts() const;
   bool waits_for_backlog(Position last) const;
+  bool has_room(const Queue& queue);
   void heed(const Stock& stock);
   void survey(const Stock& stock);
   void survey_live(const Stock& stock);
@@ -118,6 +120,8 @@ class Courier {
   bool is_asking_ = false;
   Queue live_;
   Queue sealed_;
+  std::deque<std::pair<Duration, uint64_t>>
+      live_puts_;                          // when each has lately ended, and its bytes
   std::optional<Duration> backlog_since_;  // sealed spans have been under way without a pause
   uint64_t backlog_bytes_ = 0;             // that have been put since
   uint64_t backlog_bytes_per_s_ = 0;

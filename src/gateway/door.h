@@ -20,7 +20,8 @@ struct Stock {
   std::string refusal;
   // It takes them, but is cut off from most replicas or waits long for them. Prefer another node.
   bool is_hampered = false;
-  // The client ports of the nodes that store what is put. A span that enters there is written once.
+  // The client ports of the replicas that are up, those that lack the least first. A span that
+  // enters there is written once.
   std::vector<std::string> best_nodes;
 
   Runs rows;    // two replicas have these, as spans of either kind, or they have expired
@@ -86,8 +87,9 @@ struct Progress {
 };
 
 // Whether the caller is the office's own process, and has compared the bytes with their proof or
-// with signed packets. What comes over a network is never `by_this_process`.
-enum class Checked : uint8_t { no, by_this_process };
+// with signed packets. What comes over a network is never `by_this_process`. It is
+// `by_digest` if this process has just hashed a sealed span's bytes as it wrote them.
+enum class Checked : uint8_t { no, by_this_process, by_digest };
 
 // Used on the loop. Each callback runs exactly once, never before its call returns. `unavailable`
 // and `no_space` mean "try again later", and any call may be repeated.
@@ -118,9 +120,12 @@ class Door {
   virtual void ask(const std::string& source, std::vector<SpanQuestion> spans,
                    Callback<Result<std::vector<Need>>> done) = 0;
 
+  // Fails as `put` would for a sealed span's proof, whatever the bytes. A door behind a WAN cannot
+  // tell, and passes all.
+  virtual Status check(const std::string& /*source*/, const SpanProof& /*proof*/) { return ok(); }
   // Gives `has` or `later`. It is `forbidden` if the proof does not hold under the office's keys,
-  // or the bytes are not the proof's. Put the oldest first, and keep about four of a chain under
-  // way: the office works on as many as it has room for, and the others wait their turn.
+  // or the bytes are not the proof's. Put the oldest first, and keep many under way: the office
+  // works on as many as it has room for, and the others wait their turn.
   virtual void put(const std::string& source, LiveSpan span, Checked checked,
                    Callback<Result<Need>> done) = 0;
   // The file stays the caller's, and must never change. It need not be synced.

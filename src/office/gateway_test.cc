@@ -141,7 +141,7 @@ TEST_F(ThroughAGateway, WhatItHasSolvedItselfIsNotFetchedBack) {
   gateway_.wan().tamper = [&](std::string_view verb, std::string_view body) {
     if (verb != "fetch") return;
     const auto fetch = gateway::take_record<gateway::Fetch>(body).value();
-    EXPECT_TRUE(fetch.offset > 0 || gateway_.chain().cache().sealed.find(fetch.span) == nullptr);
+    EXPECT_EQ(gateway_.chain().cache().sealed.find(fetch.span), nullptr);
   };
   for (int outage = 0; outage < 5; ++outage) {
     blind_for(kSmallBudget.outage);
@@ -218,13 +218,13 @@ TEST_F(ThroughAGateway, SpansThatWereSpoiltOnTheirWayAreSoonPutAgain) {
   gateway_.wan().is_cut = true;
   world_.run_for(3 * kSmallBudget.outage);
   const Position written = end_link();
-  gateway_.wan().tamper = [](std::string_view verb, std::string& body) {
-    if (verb == "piece" && body.size() > 1000) body.back() ^= 1;
+  gateway_.wan().tamper_with_piece = [](const transfer::Ask&, Result<std::string>& bytes) {
+    if (bytes.ok() && bytes->size() > 1000) bytes->back() ^= 1;
   };
   gateway_.wan().is_cut = false;
   ASSERT_TRUE(
       world_.eventually([&] { return gateway_.chain().couriers().front().refused_spans() > 0; }));
-  gateway_.wan().tamper = nullptr;
+  gateway_.wan().tamper_with_piece = nullptr;
   EXPECT_TRUE(comes_to_show(written, 5s));
 }
 

@@ -74,10 +74,10 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
       attester_(environment, calls_, directory_.get()),
       paths_(environment, directory_.get(), roster_),
       door_calls_(environment),
-      replicas_({environment, calls_, exchange_, roll_call_, attester_}, door_calls_, options_,
-                directory_.get(), roster_),
+      replicas_({environment, calls_, exchange_, roll_call_, attester_, door_calls_.port},
+                door_calls_, options_, directory_.get(), roster_),
       door_(environment, door_calls_, directory_.get(), roster_),
-      intake_(environment, options_, roster_, door_,
+      intake_(environment, options_, roster_, door_, door_calls_.port.fetcher(),
               std::bind_front(&ReplicaSet::send_old_export, &replicas_)),
       disk_(environment, options_.data_folder, room_) {
   environment.transport.shut_out_copies(kReportChannel);

@@ -53,6 +53,11 @@ class Office final : public Sources {
   void take(gateway::Offer offer) { intake_.take(std::move(offer)); }
   gateway::Door& door() { return door_; }
   gateway::DoorServer& door_server() { return intake_.door_server(); }
+  transfer::Port& port() { return door_calls_.port; }
+  // Empty for a stranger.
+  std::string peer_url_of(const NodeName& node) const {
+    return nodes_.contains(node) ? nodes_.at(node).url : "";
+  }
 
   std::vector<SourceLocation> locate() const override { return *published(); }
   Locations published() const override { return published_; }

@@ -7,7 +7,6 @@
 
 #include "base/await.h"
 #include "gateway/reception/upload_route.h"
-#include "gateway/wan/http_line.h"
 #include "net/address.h"
 #include "net/parameters.h"
 #include "node/token_routes.h"
@@ -18,6 +17,7 @@
 #include "office/sensor_routes.h"
 #include "office/status/scoped_overview.h"
 #include "office/status/status_json.h"
+#include "office/transfer_routes.h"
 #include "store/retention_review.h"
 
 namespace weir::office {
@@ -194,7 +194,7 @@ void mount_office(Host& host, Office& office) {
   });
   host.http().route("GET", "/status", Role::read_in_scope, bound(status));
   gateway::mount_uploads(host.http(), runtime, std::bind_front(&Office::take, &office));
-  gateway::mount_door(host.http(), runtime, office.door_server());
+  mount_transfers(host, office);
   host.http().route(
       "POST", std::string(kCommandPath) + "*", Role::admin,
       taking({.texts = {"source", "key", "lands_on", "reason", "accept", "keep", "order", "until",

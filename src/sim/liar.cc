@@ -1,5 +1,6 @@
 #include "sim/liar.h"
 
+#include "gateway/span_item.h"
 #include "link/format/packet_hash.h"
 #include "link/test_key.h"
 #include "sim/wiretap.h"
@@ -20,7 +21,7 @@ void Liar::tamper_with(std::string_view verb, std::string& body) {
   if (verb != Request::kVerb) return;
   std::string_view bytes = body;
   Request request = take_record<Request>(bytes).value();
-  lie_in(request, bytes);
+  lie_in(request);
   body = tagged::encode_head(request).append(bytes);
 }
 
@@ -30,7 +31,6 @@ void Liar::tamper(std::string_view verb, std::string& body) {
   tamper_with<Hear>(verb, body);
   tamper_with<Ask>(verb, body);
   tamper_with<PutLive>(verb, body);
-  tamper_with<Piece>(verb, body);
   tamper_with<PutSealed>(verb, body);
   is_sending_ = false;
 }
@@ -53,7 +53,7 @@ void Liar::forge(LiveSpan& span) {
   proof = run_.pick(proofs);
 }
 
-void Liar::lie_in(Look& look, std::string_view /*bytes*/) {
+void Liar::lie_in(Look& look) {
   for (auto& [source, progress] : look.progress) {
     if (!run_.chance(kLieShare)) continue;
     progress = {.diode_silent_for = Duration(static_cast<int64_t>(run_.random())),
@@ -66,7 +66,7 @@ void Liar::lie_in(Look& look, std::string_view /*bytes*/) {
 
 // Old heads come again as fresh ones, and with the spans of other files, perhaps of another
 // history.
-void Liar::lie_in(Hear& hear, std::string_view /*bytes*/) {
+void Liar::lie_in(Hear& hear) {
   for (Arrival& arrival : hear.arrivals) {
     heard_.push_back(arrival);
     for (LiveSpan& span : arrival.spans) {
@@ -79,33 +79,41 @@ void Liar::lie_in(Hear& hear, std::string_view /*bytes*/) {
   replay.spans = run_.pick(heard_).spans;
 }
 
-void Liar::lie_in(Ask& ask, std::string_view /*bytes*/) {
+void Liar::lie_in(Ask& ask) {
   for (SpanQuestion& question : ask.spans) {
     if (run_.chance(kLieShare)) question.span.last_hash = run_.random();
     if (run_.chance(kLieShare)) question.origin.epoch = run_.random();
   }
 }
 
-void Liar::lie_in(PutLive& put, std::string_view /*bytes*/) {
+void Liar::lie_in(PutLive& put) {
   if (run_.chance(kLieShare)) forge(put.span);
 }
 
-void Liar::lie_in(Piece& piece, std::string_view bytes) {
-  if (bytes.size() == piece.span.size_bytes) sealed_[piece.span] = bytes;
+void Liar::lie_in(PutSealed& put) {
+  offers_[put.proof.span] = put;
+  if (run_.chance(kLieShare * kLieShare)) put.proof.origin.epoch = run_.random();
 }
 
 // The true span is held back, so that the office still lacks it when the forged one comes.
-void Liar::lie_in(PutSealed& put, std::string_view /*bytes*/) {
-  if (!sealed_.contains(put.proof.span) || !run_.chance(kLieShare)) return;
-  LiveSpan span{put.proof, sealed_.at(put.proof.span)};
-  forge(span);
-  put.proof.origin.epoch = run_.random();
-  const size_t node = run_.below(wan_.nodes().size());
-  wan_.send<Piece>(
-      node, tagged::encode_head(Piece{put.source, span.proof.span}) + span.bytes, kTimeout,
-      [&wan = wan_, node, forged = PutSealed{put.source, span.proof}](const auto& /*reply*/) {
-        wan.ask(node, forged, kTimeout, [](const auto& /*outcome*/) {});
-      });
+void Liar::tamper(const transfer::Ask& ask, Result<std::string>& bytes) {
+  const SpanId id = span_named(ask.item).value().second;
+  if (bytes.ok() && bytes->size() == id.size_bytes && offers_.contains(id) &&
+      run_.chance(kLieShare)) {
+    PutSealed put = offers_.at(id);
+    LiveSpan span{put.proof, *bytes};
+    forge(span);
+    *bytes = span.bytes;
+    bytes->resize(id.size_bytes);
+    if (span.proof.span != id) forged_[span.proof.span] = span.bytes;
+    put.proof = span.proof;
+    put.number = run_.random();
+    is_sending_ = true;
+    wan_.ask(run_.below(wan_.nodes().size()), put, kTimeout, [](const auto& /*outcome*/) {});
+    is_sending_ = false;
+  } else if (forged_.contains(id)) {
+    bytes = forged_.at(id).substr(ask.extent.offset, ask.extent.bytes);
+  }
 }
 
 }  // namespace weir::sim

@@ -13,23 +13,25 @@ class Liar {
 
   // Sees each request of the honest gateway, and may change it or send others.
   void tamper(std::string_view verb, std::string& body);
+  // The same for each piece of a sealed span that a node asks for.
+  void tamper(const transfer::Ask& ask, Result<std::string>& bytes);
 
  private:
   template <class Request>
   void tamper_with(std::string_view verb, std::string& body);
-  void lie_in(gateway::Look& look, std::string_view bytes);
-  void lie_in(gateway::Hear& hear, std::string_view bytes);
-  void lie_in(gateway::Ask& ask, std::string_view bytes);
-  void lie_in(gateway::PutLive& put, std::string_view bytes);
-  void lie_in(gateway::Piece& piece, std::string_view bytes);
-  void lie_in(gateway::PutSealed& put, std::string_view bytes);
+  void lie_in(gateway::Look& look);
+  void lie_in(gateway::Hear& hear);
+  void lie_in(gateway::Ask& ask);
+  void lie_in(gateway::PutLive& put);
+  void lie_in(gateway::PutSealed& put);
   // Makes it a sound span with another value, under the best proof that a liar can make.
   void forge(gateway::LiveSpan& span);
 
   Run& run_;
   gateway::Line& wan_;
   std::vector<gateway::Arrival> heard_;
-  std::map<SpanId, std::string> sealed_;
+  std::map<SpanId, gateway::PutSealed> offers_;
+  std::map<SpanId, std::string> forged_;  // that it has offered itself
   bool is_sending_ = false;
 };
 

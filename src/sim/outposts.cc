@@ -48,6 +48,9 @@ void Outposts::start(Outpost& outpost) {
   wan.tamper = [&outpost](std::string_view verb, std::string& body) {
     if (outpost.liar) outpost.liar->tamper(verb, body);
   };
+  wan.tamper_with_piece = [&outpost](const transfer::Ask& ask, Result<std::string>& bytes) {
+    if (outpost.liar) outpost.liar->tamper(ask, bytes);
+  };
   const std::map<std::string, gateway::Line*> lines{{"main", &wan}};
   outpost.process.emplace(outpost.machine.environment(), options_, lines);
 }

@@ -56,6 +56,15 @@ void SealFiles::offer(const std::string& path, Range range, By by, Callback<Resu
           }));
 }
 
+std::pair<SpanPtr, std::shared_ptr<const File>> SealFiles::file_of(Range range) const {
+  const Era::Entries& entries = store_.history().newest().era().entries();
+  const auto found = entries.find(range.last);
+  if (found == entries.end() || found->second.damaged) return {};
+  const Stored& stored = found->second.stored;
+  if (!stored.file || stored.cold || stored.range() != range) return {};
+  return {stored.span, stored.file};
+}
+
 void SealFiles::expect(std::set<Range> ranges) {
   store_.history().context().expected = std::move(ranges);
 }

@@ -34,6 +34,9 @@ class SealFiles {
   enum class By : uint8_t { link, copy };
   void offer(const std::string& path, Range range, By by, Callback<Result<Verdict>> done);
 
+  // The sound local file of just that range in the newest lineage, with its span. Null if none.
+  std::pair<SpanPtr, std::shared_ptr<const File>> file_of(Range range) const;
+
   // The spans of the newest lineage that will be offered soon. A pull leaves them out.
   void expect(std::set<Range> ranges);
   // Running total of the files that pulls have brought.

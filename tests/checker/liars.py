@@ -3,6 +3,8 @@
 import contextlib
 import http.server
 import random
+import select
+import ssl
 import threading
 from collections.abc import Iterator
 
@@ -16,8 +18,8 @@ FIRST_PORT = 7100
 REMEMBERED_MAX = 2000
 TIMEOUT_S = 5
 PROTOCOL = "Weir-Protocol"
-# The requests that carry what a plant has made.
-SIGNED = {f"/door/{verb}" for verb in ("hear", "put-live", "piece", "put-sealed")}
+# The requests that carry what a plant has made. Of `lend`, that is all that the gateway then sends.
+SIGNED = {f"/door/{verb}" for verb in ("hear", "put-live", "lend", "put-sealed")}
 Request = tuple[str, bytes]
 
 
@@ -88,6 +90,21 @@ class Liar(Storm):
                 self.send_header("Content-Length", str(len(reply.body)))
                 self.end_headers()
                 self.wfile.write(reply.body)
+
+            def do_GET(self) -> None:
+                """A connection for the pieces of spans."""
+                self.close_connection = True
+                office = self.office.upgrade(self.path, self.headers["Upgrade"])
+                gateway, path = self.connection, self.path.partition("?")[0]
+                while True:
+                    is_pending = isinstance(office, ssl.SSLSocket) and office.pending()
+                    ready = [office] if is_pending else select.select([office, gateway], [], [])[0]
+                    if not (data := ready[0].recv(1 << 16)):
+                        return
+                    if ready[0] is office:
+                        gateway.sendall(data)
+                    else:
+                        office.sendall(b"".join(told for _, told in liar._requests_for(path, data)))
 
         return Handler
 

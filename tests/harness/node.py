@@ -6,6 +6,7 @@ import os
 import select
 import shutil
 import signal
+import socket
 import ssl
 import subprocess
 import time
@@ -65,6 +66,12 @@ class Connection:
         except (OSError, http.client.HTTPException) as error:
             self.close()
             raise ConnectionError(f"port {self._http.port} {path}: {error!r}") from error
+
+    def upgrade(self, path: str, protocol: str) -> socket.socket:
+        """Asks for another protocol. The caller reads the answer, and all that follows it."""
+        headers = {**self._headers, "Connection": "Upgrade", "Upgrade": protocol}
+        self._http.request("GET", path, headers=headers)
+        return self._http.sock
 
     def connect_within(self, timeout: float) -> None:
         """Opens it if need be. The next request then has only what is left of that time."""

@@ -1,5 +1,6 @@
 """A slow network on one machine."""
 
+import itertools
 import subprocess
 from collections.abc import Iterable
 
@@ -8,12 +9,12 @@ OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"',
 
 
 def slow_ports(ports: Iterable[int], mbit: float) -> None:
-    """Caps what flows into each of these loopback ports. Only for a process under OWN_NETWORK."""
+    """Caps each of these loopback ports, each way. Only for a process under OWN_NETWORK."""
     commands = ["qdisc add dev lo root handle 1: htb"]
-    for number, port in enumerate(ports, 1):
+    for number, (port, end) in enumerate(itertools.product(ports, ("dport", "sport")), 1):
         commands += [
             f"class add dev lo parent 1: classid 1:{number} htb rate {mbit}mbit quantum 65536",
-            f"filter add dev lo parent 1: protocol ip u32 match ip dport {port} 0xffff"
+            f"filter add dev lo parent 1: protocol ip u32 match ip {end} {port} 0xffff"
             f" flowid 1:{number}",
         ]
     subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)

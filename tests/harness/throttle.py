@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import math
+import re
 import socket
 import threading
+from collections.abc import Mapping
 
 PIECE_BYTES = 16 << 10
 
@@ -19,10 +21,13 @@ class Direction:
         self._delay_s = delay_s
         self._free_at = 0.0
 
-    async def copy(self, reader: asyncio.StreamReader, to: asyncio.StreamWriter) -> None:
+    async def copy(
+        self, reader: asyncio.StreamReader, to: asyncio.StreamWriter, first: bytes = b""
+    ) -> None:
         loop = asyncio.get_running_loop()
         with contextlib.closing(to), contextlib.suppress(OSError):
-            while piece := await reader.read(PIECE_BYTES):
+            while piece := first or await reader.read(PIECE_BYTES):
+                first = b""
                 self.carried_bytes += len(piece)
                 self._free_at = max(self._free_at, loop.time()) + len(piece) / self._bytes_per_s
                 loop.call_at(self._free_at + self._delay_s, to.write, piece)
@@ -50,6 +55,9 @@ class Proxy:
         self._stop.set()
         self._thread.join()
 
+    def _way_back(self, request: bytes) -> Direction:
+        return self.back
+
     async def _serve(self) -> None:
         servers = [await self._listen(far, near) for far, near in self._listeners.items()]
         await asyncio.to_thread(self._stop.wait)
@@ -60,18 +68,29 @@ class Proxy:
         async def connect(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
                 answers, onward = await asyncio.open_connection(self._host, far_port)
-                await asyncio.gather(self.out.copy(reader, onward), self.back.copy(answers, writer))
+                request = await reader.read(PIECE_BYTES)
+                back = self._way_back(request)
+                await asyncio.gather(
+                    self.out.copy(reader, onward, request), back.copy(answers, writer)
+                )
 
         return await asyncio.start_server(connect, sock=listener)
 
 
 class Throttle(Proxy):
-    """Slows what flows into `port`. Answers flow back freely."""
+    """Stands at one node's peer port. `into` has the way into each node, by its name.
 
-    def __init__(self, port: int, to_port: int, bytes_per_s: float, queue_s: float = 0):
-        super().__init__(
-            [(port, to_port)], Direction(bytes_per_s, queue_s), Direction(), "127.0.0.1"
-        )
+    The pieces of spans flow back to the node that asks for them, so they take the way into that
+    one. Other answers flow back freely.
+    """
+
+    def __init__(self, name: str, port: int, to_port: int, into: Mapping[str, Direction]):
+        super().__init__([(port, to_port)], into[name], Direction(), "127.0.0.1")
+        self._into = into
+
+    def _way_back(self, request: bytes) -> Direction:
+        asker = re.match(rb"GET /pieces\?from=([^&]+)", request)
+        return self._into[asker[1].decode()] if asker else self.back
 
 
 class Wan(Proxy):

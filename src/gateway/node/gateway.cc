@@ -19,7 +19,7 @@ std::map<std::string, RemoteDoor> open_doors(Environment environment, const Gate
                                              const std::map<std::string, Line*>& lines) {
   std::map<std::string, RemoteDoor> doors;
   for (const auto& [office, line] : lines) {
-    doors.try_emplace(office, environment, office, *line, folder_for(options, office));
+    doors.try_emplace(office, environment, *line, folder_for(options, office));
   }
   return doors;
 }

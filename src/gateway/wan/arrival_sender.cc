@@ -65,7 +65,7 @@ void ArrivalSender::release(Chain& chain) {
     Batch& batch = chain.waiting.front();
     const std::optional<size_t> node = view_.node_of(batch.source);
     if (!node || now - batch.at >= kTimeout) continue;
-    if (!chain.pace_of(batch).has_room(batch.bytes, window_.round_trip(), now)) return;
+    if (!chain.pace_of(batch).has_room(batch.bytes, view_.round_trip(), now)) return;
     chain.pace_of(batch).note_sent(batch.bytes);
     batch.at = now;
     if (batch.bytes > kSmallBytesMax) {

@@ -10,8 +10,8 @@ namespace weir::gateway {
 
 class ArrivalSender {
  public:
-  ArrivalSender(Runtime& runtime, Line& line, const OfficeView& view, const FlowWindow& window)
-      : runtime_(runtime), line_(line), view_(view), window_(window), nodes_(line.nodes().size()) {}
+  ArrivalSender(Runtime& runtime, Line& line, const OfficeView& view)
+      : runtime_(runtime), line_(line), view_(view), nodes_(line.nodes().size()) {}
 
   // They are of one chain, and leave in one request. If they must wait long, only the heads do.
   void send(std::vector<Arrival> arrivals);
@@ -43,7 +43,6 @@ class ArrivalSender {
   Runtime& runtime_;
   Line& line_;
   const OfficeView& view_;
-  const FlowWindow& window_;
   std::map<std::string, Chain> chains_;
   std::vector<Node> nodes_;
   Duration answered_at_{};  // any request

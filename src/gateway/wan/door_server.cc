@@ -1,5 +1,7 @@
 #include "gateway/wan/door_server.h"
 
+#include "gateway/span_item.h"
+
 namespace weir::gateway {
 namespace {
 
@@ -15,13 +17,19 @@ std::string reply_to(Result<Value> value) {
 
 }  // namespace
 
-void DoorServer::serve(const std::string& gateway, std::string_view verb, std::string body,
-                       Callback<std::string> reply) {
-  const SharedBytes bytes = share(std::move(body));
-  Call call{gateway, bytes, *bytes, std::move(reply)};
-  if (dispatch<Hear>(verb, call) || dispatch<Look>(verb, call) || dispatch<Piece>(verb, call) ||
-      dispatch<Ask>(verb, call) || dispatch<PutLive>(verb, call) ||
-      dispatch<PutSealed>(verb, call) || dispatch<Fetch>(verb, call)) {
+DoorServer::DoorServer(Environment environment, std::string folder, Office office)
+    : office_(std::move(office)),
+      staging_(environment, std::move(folder), office_.door, office_.fetcher),
+      lender_(environment.runtime) {
+  lend_spans(lender_, std::bind_front(&Staging::lend, &staging_));
+}
+
+void DoorServer::serve(const std::string& gateway, transfer::Carrier& way_back,
+                       std::string_view verb, std::string_view body, Callback<std::string> reply) {
+  Call call{gateway, way_back, body, std::move(reply)};
+  if (dispatch<Hear>(verb, call) || dispatch<Look>(verb, call) || dispatch<Ask>(verb, call) ||
+      dispatch<PutLive>(verb, call) || dispatch<PutSealed>(verb, call) ||
+      dispatch<Fetch>(verb, call)) {
     return;
   }
   call.reply(reply_to(too_new("the office does not know that request, and needs an upgrade")));
@@ -30,7 +38,7 @@ void DoorServer::serve(const std::string& gateway, std::string_view verb, std::s
 template <class Request>
 bool DoorServer::dispatch(std::string_view verb, Call& call) {
   if (verb != Request::kVerb) return false;
-  Result<Request> request = take_record<Request>(call.bytes);
+  Result<Request> request = take_record<Request>(call.body);
   if constexpr (requires { request->source; }) {
     if (request.ok() && office_.door.stock(request->source) == nullptr) {
       request = unavailable("that source is not enrolled");
@@ -84,33 +92,26 @@ void DoorServer::answer(PutLive put, Call call) {
                    });
 }
 
-void DoorServer::answer(const Piece& piece, Call call) {
-  staging_.add({call.gateway, piece.source, piece.span}, piece.offset, call.body, call.bytes,
-               [reply = std::move(call.reply)](const Result<uint64_t>& has_bytes) mutable {
-                 reply(reply_to<Piece::Reply>(has_bytes));
-               });
-}
-
 void DoorServer::answer(PutSealed put, Call call) {
-  const Staging::Key key{call.gateway, put.source, put.proof.span};
-  const std::optional<std::string> path = staging_.path_of(key);
-  if (!path) return call.reply(reply_to(unavailable("not all of the span has come")));
-  office_.door.put(put.source, std::move(put.proof), *path, Checked::no,
-                   [this, key, reply = std::move(call.reply)](const Result<Need>& need) mutable {
-                     // What may be put again need not cross the WAN again.
-                     const bool may_pass =
-                         absl::IsUnavailable(need.status()) || (need.ok() && *need != Need::has);
-                     if (!may_pass) staging_.remove(key);
-                     reply(reply_to<Outcome>(need));
-                   });
+  const transfer::Holder holder{&call.way_back, holder_name_of(call.gateway, put.process)};
+  staging_.take(call.gateway, holder, std::move(put),
+                [reply = std::move(call.reply)](const Result<Outcome>& outcome) mutable {
+                  reply(reply_with(outcome));
+                });
 }
 
+// A token alone shows only that the caller is some gateway. A span's samples go to none that could
+// not have taken them from the diode.
 void DoorServer::answer(const Fetch& fetch, Call call) {
-  staging_.read({call.gateway, fetch.source, fetch.span, true}, office_.door, fetch.offset,
-                Fetch::kPieceBytes, reply_to(ok()),
-                [reply = std::move(call.reply)](Result<std::string> read) mutable {
-                  reply(read.ok() ? *std::move(read) : reply_to(read.status()));
-                });
+  const FileHead head =
+      read_signed_head(fetch.head, {{fetch.source, office_.door.stock(fetch.source)->keys}});
+  if (head.rejection || head.manifest.head.position < fetch.span.range.last) {
+    return call.reply(reply_to(forbidden("{} has shown no head of {} that reaches that span",
+                                         call.gateway, fetch.source)));
+  }
+  staging_.stage(
+      call.gateway, fetch.source, fetch.span,
+      [reply = std::move(call.reply)](const Status& staged) mutable { reply(reply_to(staged)); });
 }
 
 }  // namespace weir::gateway

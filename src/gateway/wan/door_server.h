@@ -11,23 +11,25 @@ class DoorServer {
  public:
   struct Office {
     Door& door;
+    transfer::Fetcher& fetcher;
     // Of all enrolled sources. An error while this node may have missed a change.
     std::function<Result<const Keyring*>()> keys;
     std::function<std::vector<KeyId>()> ended_keys;  // revoked or retired
   };
 
-  DoorServer(Environment environment, std::string folder, Office office)
-      : office_(std::move(office)), staging_(environment, std::move(folder)) {}
+  DoorServer(Environment environment, std::string folder, Office office);
 
-  // `gateway` is the name of the caller's token.
-  void serve(const std::string& gateway, std::string_view verb, std::string body,
-             Callback<std::string> reply);
+  // `gateway` is the name of the caller's token. `way_back` fetches from it.
+  void serve(const std::string& gateway, transfer::Carrier& way_back, std::string_view verb,
+             std::string_view body, Callback<std::string> reply);
+  // What gateways may fetch. It knows each by the name of its token.
+  const transfer::Lender& lender() const { return lender_; }
 
  private:
   struct Call {
     std::string gateway;
-    SharedBytes body;
-    std::string_view bytes;  // that follow the record
+    transfer::Carrier& way_back;
+    std::string_view body;  // until `serve` returns
     Callback<std::string> reply;
   };
 
@@ -37,12 +39,12 @@ class DoorServer {
   void answer(Hear hear, Call call);
   void answer(Ask ask, Call call);
   void answer(PutLive put, Call call);
-  void answer(const Piece& piece, Call call);
   void answer(PutSealed put, Call call);
   void answer(const Fetch& fetch, Call call);
 
   Office office_;
   Staging staging_;
+  transfer::Lender lender_;
 };
 
 }  // namespace weir::gateway

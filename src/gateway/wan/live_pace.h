@@ -1,8 +1,8 @@
 // How much of one chain's live data may be in a WAN at once. No I/O.
 //
-// A back-fill makes live spans as fast as the diode carries them. As in FlowWindow, only as much is
-// under way as was both sent and answered of late, but the queue that this leaves is longer, so
-// that live data goes ahead of a backlog.
+// A back-fill makes live spans as fast as the diode carries them. So only as much is under way as
+// was both sent and answered of late. The queue that this leaves is longer than a transfer's, so
+// live data goes ahead of a backlog.
 #pragma once
 
 #include <deque>

@@ -8,6 +8,7 @@
 #include "base/tagged.h"
 #include "gateway/door.h"
 #include "gateway/upload.h"
+#include "transfer/lender.h"
 
 namespace weir::gateway {
 
@@ -52,6 +53,7 @@ struct Ask {
 
 struct Outcome {
   Need need = Need::later;
+  uint64_t has_bytes = 0;  // of a sealed span that the node is still at work on
 };
 
 struct PutLive {
@@ -62,37 +64,36 @@ struct PutLive {
   LiveSpan span;
 };
 
-// Some bytes of a sealed span follow. With none, it only asks where to go on.
-struct Piece {
-  static constexpr std::string_view kVerb = "piece";
-  struct Reply {
-    uint64_t has_bytes = 0;  // from the span's start, with no hole
-  };
-
-  std::string source;
-  SpanId span;
-  uint64_t offset = 0;
-};
-
-// All of the span has come in pieces.
+// Offers a sealed span, which the node then fetches from the gateway (Line::lend). While the node
+// is at work on it, the answer is `lacks`, and the gateway repeats the offer.
 struct PutSealed {
   static constexpr std::string_view kVerb = "put-sealed";
+  static constexpr Duration kWaitMax = 4s;
   using Reply = Outcome;
 
   std::string source;
   SpanProof proof;
+  uint64_t process = 0;  // the gateway's
+  uint64_t number = 0;   // the same in each repeat
+  Duration wait{};       // before the node answers `lacks`
 };
 
-// The bytes follow the reply.
+// Has the node get a span of the window ready, which the gateway then fetches (Line::carrier).
 struct Fetch {
   static constexpr std::string_view kVerb = "fetch";
-  static constexpr uint64_t kPieceBytes = 256 << 10;
   using Reply = Nothing;
 
   std::string source;
   SpanId span;
-  uint64_t offset = 0;
+  // The plant's signed head of a file at or beyond the span. Only a gateway behind one of that
+  // plant's diodes has one.
+  std::string head;
 };
+
+// What a node's Fetcher calls the gateway with this token's name.
+inline std::string holder_name_of(const std::string& gateway, uint64_t process) {
+  return fmt::format("gateway/{}/{}", gateway, process);
+}
 
 // Gives the record, and leaves the bytes that follow it in `body`.
 template <class Record>
@@ -130,6 +131,14 @@ class Line {
   virtual void call(size_t node, std::string_view verb, std::string body, Duration timeout,
                     Callback<Result<std::string>> done) = 0;
 
+  // Lets the node fetch from `lender` for some seconds. The lender knows it by its URL.
+  virtual void lend(size_t node, uint64_t process,
+                    const std::shared_ptr<const transfer::Lender>& lender) = 0;
+  // Why that did not work the last time, if it is known.
+  virtual Status lending_failure(size_t /*node*/) const { return ok(); }
+  // Fetches from the nodes, which it knows by their URLs.
+  virtual transfer::Carrier& carrier() = 0;
+
   template <class Request>
   void ask(size_t node, const Request& request, Duration timeout,
            Callback<Result<typename Request::Reply>> done) {
@@ -154,8 +163,9 @@ class Line {
   // A simulated line outlives a gateway that is killed, and must never call that one again.
   void forget_calls() { waiting_.clear(); }
 
-  // Of the requests that were answered.
+  // Of the requests that were answered, and the pieces that were asked for.
   uint64_t sent_bytes() const { return sent_bytes_; }
+  void count_sent(uint64_t bytes) { sent_bytes_ += bytes; }
 
  private:
   std::map<std::pair<size_t, uint64_t>, Callback<Result<std::string>>> waiting_;  // by node

@@ -19,17 +19,17 @@ constexpr Duration kShunnedFor = 3s;
 // A break of the WAN fails a look within this time.
 constexpr Duration kTransfersFailFor = kLookTimeout + 1s;
 constexpr Duration kHamperedFor = 2min;
+// A route may change for a longer one.
+constexpr Duration kRoundTripStandsFor = 30s;
 
 int rank_of(const Stock& stock) { return !stock.refusal.empty() ? 0 : stock.is_hampered ? 1 : 2; }
 constexpr int kSound = 2;
 
 }  // namespace
 
-OfficeView::OfficeView(Environment environment, Line& line, FlowWindow& window,
-                       std::string keys_path)
+OfficeView::OfficeView(Environment environment, Line& line, std::string keys_path)
     : environment_(environment),
       line_(line),
-      window_(window),
       keys_path_(std::move(keys_path)),
       keys_(load_record<Keyring>(environment.fs, keys_path_, kMagic)),
       ended_keys_(
@@ -50,15 +50,32 @@ std::optional<size_t> OfficeView::node_of(const std::string& source) const {
   return route == routes_.end() ? std::nullopt : route->second.node;
 }
 
+std::vector<size_t> OfficeView::takers_of(const std::string& source) const {
+  const std::optional<size_t> in_use = node_of(source);
+  if (!in_use) return {};
+  const std::vector<std::string>& urls = line_.nodes();
+  std::vector<size_t> nodes;
+  for (const std::string& url : routes_.at(source).stock.best_nodes) {
+    const size_t node = std::ranges::find(urls, url) - urls.begin();
+    if (node < urls.size()) nodes.push_back(node);
+  }
+  if (std::ranges::count(nodes, *in_use) == 0) nodes.push_back(*in_use);
+  return nodes;
+}
+
 void OfficeView::note(const std::string& source, Progress progress) {
   if (stock(source) != nullptr) routes_.at(source).progress = std::move(progress);
 }
 
 void OfficeView::note_transfer(const std::string& source, size_t node, bool has_failed) {
-  if (node_of(source) != node) return;
+  const std::optional<size_t> in_use = node_of(source);
+  if (!in_use) return;
   Route& route = routes_.at(source);
   const Duration now = environment_.runtime.now();
-  if (!has_failed) {
+  if (node != *in_use) {
+    // Another node takes what this one does not, so the WAN is not at fault.
+    if (!has_failed && route.failing_since) route.hampered_until[*in_use] = now + kHamperedFor;
+  } else if (!has_failed) {
     route.failing_since.reset();
     route.hampered_until.erase(node);
   } else if (!route.failing_since) {
@@ -137,7 +154,11 @@ void OfficeView::look(size_t node, Look look) {
   look.keys_digest = keys_digest_;
   line_.ask(node, look, kLookTimeout, [this, node, began](Result<Look::Reply> reply) {
     const Duration now = environment_.runtime.now();
-    if (reply.ok()) window_.note_round_trip(now - began, now);
+    const bool is_stale = !round_trip_ || now - round_trip_at_ > kRoundTripStandsFor;
+    if (reply.ok() && (is_stale || now - began <= round_trip())) {
+      round_trip_ = now - began;
+      round_trip_at_ = now;
+    }
     looked(node, std::move(reply));
   });
 }

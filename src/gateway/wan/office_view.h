@@ -6,7 +6,6 @@
 #include <set>
 
 #include "base/environment.h"
-#include "gateway/wan/flow_window.h"
 #include "gateway/wan/messages.h"
 
 namespace weir::gateway {
@@ -15,7 +14,7 @@ class OfficeView {
  public:
   // The keys are kept at `keys_path`, so that files are taken after a restart while the office is
   // down. This reads them, so call it before the loop runs.
-  OfficeView(Environment environment, Line& line, FlowWindow& window, std::string keys_path);
+  OfficeView(Environment environment, Line& line, std::string keys_path);
 
   void start() { tick(); }
 
@@ -33,6 +32,10 @@ class OfficeView {
   const Stock* stock(const std::string& source);
   // Empty while no node answers.
   std::optional<size_t> node_of(const std::string& source) const;
+  // The nodes that may be offered its sealed spans, the best first. None while no node answers.
+  std::vector<size_t> takers_of(const std::string& source) const;
+  // The shortest of late.
+  Duration round_trip() const { return round_trip_.value_or(0s); }
   // It goes with the next look.
   void note(const std::string& source, Progress progress);
   // A node that answers may still fail to take or give sealed spans, as when its disk is full.
@@ -71,7 +74,6 @@ class OfficeView {
 
   Environment environment_;
   Line& line_;
-  FlowWindow& window_;
   std::string keys_path_;
   Keyring keys_;
   std::set<std::string> forgotten_;
@@ -81,6 +83,8 @@ class OfficeView {
   std::vector<Node> nodes_;
   std::map<std::string, Route> routes_;
   Duration reached_at_;
+  std::optional<Duration> round_trip_;
+  Duration round_trip_at_{};
   bool has_been_reached_ = false;
 };
 

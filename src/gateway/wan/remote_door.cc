@@ -1,5 +1,7 @@
 #include "gateway/wan/remote_door.h"
 
+#include "gateway/span_item.h"
+
 namespace weir::gateway {
 namespace {
 
@@ -19,13 +21,14 @@ Status no_node() { return unavailable("no node of the office answers"); }
 
 }  // namespace
 
-RemoteDoor::RemoteDoor(Environment environment, const std::string& office, Line& line,
-                       const std::string& folder)
+RemoteDoor::RemoteDoor(Environment environment, Line& line, const std::string& folder)
     : runtime_(environment.runtime),
       line_(line),
-      transfers_(environment, line, office, std::bind_front(&OfficeView::note_transfer, &view_)),
-      view_(environment, line, transfers_.window(), folder + "/keys"),
-      arrivals_(runtime_, line, view_, transfers_.window()) {
+      fs_(environment.fs),
+      view_(environment, line, folder + "/keys"),
+      arrivals_(runtime_, line, view_),
+      offers_(environment, line, view_),
+      fetcher_(runtime_) {
   line_.forget_calls();
 }
 
@@ -38,6 +41,13 @@ std::vector<std::string> RemoteDoor::sources() const {
 void RemoteDoor::hear(Arrival arrival, const FileHead* /*checked*/) {
   std::vector<Arrival> arrivals;
   arrivals.push_back(std::move(arrival));
+  hear_in_order(std::move(arrivals));
+}
+
+void RemoteDoor::hear_in_order(std::vector<Arrival> arrivals) {
+  const Arrival& last = arrivals.back();
+  std::string& head = last_heads_[last.source];
+  if (!last.passage.is_retold || head.empty()) head = last.head;
   arrivals_.send(std::move(arrivals));
 }
 
@@ -47,12 +57,11 @@ void RemoteDoor::note(const std::string& source, Progress progress) {
 }
 
 template <class Request>
-void RemoteDoor::queue(const std::string& source, std::optional<size_t> node,
-                       const Request& request, Callback<Result<typename Request::Reply>> done) {
+void RemoteDoor::queue(const std::string& source, const Request& request,
+                       Callback<Result<typename Request::Reply>> done) {
   std::string body = tagged::encode_head(request);
   const uint64_t paced = std::is_same_v<Request, PutLive> ? body.size() : 0;
-  auto begin = [this, source, node, paced, body = std::move(body),
-                done = std::move(done)]() mutable {
+  auto begin = [this, source, paced, body = std::move(body), done = std::move(done)]() mutable {
     auto end = [this, source, paced, sent_at = runtime_.now(),
                 done = std::move(done)](Result<typename Request::Reply> reply) mutable {
       --calls_under_way_;
@@ -61,7 +70,7 @@ void RemoteDoor::queue(const std::string& source, std::optional<size_t> node,
       done(std::move(reply));
       begin_queued();
     };
-    if (!node) node = view_.node_of(source);
+    const std::optional<size_t> node = view_.node_of(source);
     if (!node) return runtime_.post([end = std::move(end)]() mutable { end(no_node()); });
     line_.send<Request>(*node, std::move(body), kCallTimeout + paced * kTimeoutPerByte,
                         std::move(end));
@@ -71,7 +80,7 @@ void RemoteDoor::queue(const std::string& source, std::optional<size_t> node,
 }
 
 void RemoteDoor::begin_queued() {
-  const Duration round_trip = transfers_.window().round_trip();
+  const Duration round_trip = view_.round_trip();
   for (auto call = queued_.begin(); call != queued_.end() && calls_under_way_ < kCallsMax;) {
     Calls& own = calls_[call->source];
     if (own.under_way >= kCallsOfAChainMax ||
@@ -90,7 +99,7 @@ void RemoteDoor::begin_queued() {
 
 void RemoteDoor::ask(const std::string& source, std::vector<SpanQuestion> spans,
                      Callback<Result<std::vector<Need>>> done) {
-  queue(source, std::nullopt, Ask{source, std::move(spans)},
+  queue(source, Ask{source, std::move(spans)},
         [done = std::move(done)](Result<Ask::Reply> reply) mutable {
           reply.ok() ? done(std::move(reply->needs)) : done(reply.status());
         });
@@ -98,26 +107,43 @@ void RemoteDoor::ask(const std::string& source, std::vector<SpanQuestion> spans,
 
 void RemoteDoor::put(const std::string& source, LiveSpan span, Checked /*checked*/,
                      Callback<Result<Need>> done) {
-  queue(source, std::nullopt, PutLive{source, std::move(span)}, giving_its_need(std::move(done)));
+  queue(source, PutLive{source, std::move(span)}, giving_its_need(std::move(done)));
 }
 
 void RemoteDoor::put(const std::string& source, SpanProof proof, std::string path,
                      Checked /*checked*/, Callback<Result<Need>> done) {
-  const std::optional<size_t> node = view_.node_of(source);
-  const SpanId span = proof.span;
-  auto finish = [this, node, put = PutSealed{source, std::move(proof)},
-                 done = std::move(done)](const Status& sent) mutable {
-    sent.ok() ? queue(put.source, node, put, giving_its_need(std::move(done))) : done(sent);
-  };
-  if (!node) return runtime_.post([finish = std::move(finish)]() mutable { finish(no_node()); });
-  transfers_.send({source, span, std::move(path), std::move(finish), *node});
+  offers_.put(source, std::move(proof), std::move(path), std::move(done));
 }
 
 void RemoteDoor::fetch(const std::string& source, SpanId span, std::string path,
                        Callback<Status> done) {
   const std::optional<size_t> node = view_.node_of(source);
   if (!node) return runtime_.post([done = std::move(done)]() mutable { done(no_node()); });
-  transfers_.fetch({source, span, std::move(path), std::move(done), *node});
+  const auto sink = std::make_shared<transfer::Sink>(fs_, std::move(path), span.size_bytes,
+                                                     Lane("fetch-" + source, Priority::bulk));
+  auto end = [this, source, node = *node, sink,
+              done = std::move(done)](const Status& outcome) mutable {
+    if (sink->failure().ok() &&
+        (outcome.ok() || absl::IsUnavailable(outcome) || absl::IsResourceExhausted(outcome))) {
+      view_.note_transfer(source, node, !outcome.ok());
+    }
+    if (outcome.ok()) return done(outcome);
+    runtime_.offload(
+        sink->lane(), [sink] { sink->discard(); },
+        [outcome, done = std::move(done)]() mutable { done(outcome); });
+  };
+  transfer::Want want{source,
+                      span.range.after.value,
+                      item_of(source, span),
+                      {{&line_.carrier(), line_.nodes()[*node]}},
+                      sink};
+  line_.ask(
+      *node, Fetch{source, span, last_heads_[source]}, kCallTimeout,
+      [this, want = std::move(want), end = std::move(end)](const Result<Nothing>& ready) mutable {
+        if (!ready.ok()) return end(ready.status());
+        std::erase_if(fetches_, [](const transfer::Fetcher::Fetch& fetch) { return !fetch; });
+        fetches_.push_back(fetcher_.fetch(std::move(want), std::move(end)));
+      });
 }
 
 }  // namespace weir::gateway

@@ -3,23 +3,21 @@
 #pragma once
 
 #include "gateway/wan/arrival_sender.h"
-#include "gateway/wan/span_transfers.h"
+#include "gateway/wan/span_offers.h"
+#include "transfer/fetcher.h"
 
 namespace weir::gateway {
 
 class RemoteDoor final : public Door {
  public:
   // `folder` is for this office alone. As OfficeView, call it before the loop runs.
-  RemoteDoor(Environment environment, const std::string& office, Line& line,
-             const std::string& folder);
+  RemoteDoor(Environment environment, Line& line, const std::string& folder);
 
   std::vector<std::string> sources() const override;
   bool knows_sources() const override { return view_.knows_keys(); }
   const Stock* stock(const std::string& source) const override { return view_.stock(source); }
   void hear(Arrival arrival, const FileHead* checked) override;
-  void hear_in_order(std::vector<Arrival> arrivals) override {
-    arrivals_.send(std::move(arrivals));
-  }
+  void hear_in_order(std::vector<Arrival> arrivals) override;
   void note(const std::string& source, Progress progress) override;
   void ask(const std::string& source, std::vector<SpanQuestion> spans,
            Callback<Result<std::vector<Need>>> done) override;
@@ -50,15 +48,19 @@ class RemoteDoor final : public Door {
 
   // For those that wait for the replicas.
   template <class Request>
-  void queue(const std::string& source, std::optional<size_t> node, const Request& request,
+  void queue(const std::string& source, const Request& request,
              Callback<Result<typename Request::Reply>> done);
   void begin_queued();
 
   Runtime& runtime_;
   Line& line_;
-  SpanTransfers transfers_;
+  FileSystem& fs_;
   mutable OfficeView view_;  // asking for a stock makes it watch that chain
   ArrivalSender arrivals_;
+  SpanOffers offers_;
+  transfer::Fetcher fetcher_;
+  std::list<transfer::Fetcher::Fetch> fetches_;
+  std::map<std::string, std::string> last_heads_;  // by source
   std::list<Call> queued_;
   std::map<std::string, Calls> calls_;
   size_t calls_under_way_ = 0;

@@ -118,7 +118,8 @@ TEST_F(Backlog, LostMessagesAreSentAgain) {
 
 TEST_F(Backlog, ASpellOfLostPiecesCostsOnlyAFewSeconds) {
   world_.network.tap = [](std::string_view channel, std::string& message) {
-    if (channel == "office-pieces") message.clear();
+    const bool is_offer = channel == "office-questions" && message.front() == SpanOffer::kId;
+    if (channel == "office-pieces" || channel == "office-live" || is_offer) message.clear();
   };
   hear_one_turn();
   ASSERT_EQ(copies(), 0);

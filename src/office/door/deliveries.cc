@@ -1,36 +1,46 @@
 #include "office/door/deliveries.h"
 
 #include <algorithm>
-#include <deque>
+
+#include "gateway/span_item.h"
 
 namespace weir::office {
 namespace {
 
 constexpr Duration kBacklogEndsAfter = 10s;
 constexpr Duration kBusyAfter = 2s;
-// Once one replica has a span, the second is late if it takes this much longer.
-constexpr Duration kSpareAfterMin = 2s;
-constexpr int kSpareAfterTimes = 3;
-constexpr double kFarFasterTimes = 3;
+constexpr Duration kAnswerWithin = 2s;
+static_assert(SpanOffer::kAnsweredWithin < kAnswerWithin);
+constexpr int kAttemptsMax = 3;
+// A replica that is still fetching after this long goes on by itself.
+constexpr Duration kPatience = 1min;
 
 }  // namespace
 
 struct Deliveries::Delivery {
-  std::shared_ptr<const Parcel> parcel;
+  Parcel parcel;
   Done done;  // null once it is settled
   Placement placement;
   Duration began{};
-  std::set<NodeName> awaited;
-  std::deque<NodeName> spares;
+  std::optional<decltype(Chain::lent)::iterator> loan;
+  size_t awaited = 0;
   size_t copies = 0;
   size_t unanswered = 0;
-  bool is_backlog = false;
   bool is_kept = false;  // by some holder, or is about to be
   Status failure;
 };
 
-ChainPeers Deliveries::peers_of(const std::string& source) const {
-  return {environment_.transport.self(), source, directory_.sources.at(source).placement, roster_};
+Deliveries::Deliveries(Environment environment, DoorCalls& calls, const Directory& directory,
+                       const Roster& roster)
+    : environment_(environment), calls_(calls), directory_(directory), roster_(roster) {
+  gateway::lend_spans(calls.port.lender(),
+                      [this](const NodeName&, const std::string& source, const SpanId& span,
+                             uint64_t) -> Result<transfer::Opener> {
+                        const auto chain = chains_.find(source);
+                        if (chain == chains_.end() || !chain->second.lent.contains(span))
+                          return not_found("that span is not at this door");
+                        return transfer::opener_of(chain->second.lent.find(span)->second);
+                      });
 }
 
 bool Deliveries::has_backlog(const std::string& source) const {
@@ -49,149 +59,82 @@ Duration Deliveries::unanswered_at(const std::string& source) const {
   return chains_.contains(source) ? chains_.at(source).unanswered_at : Duration::min();
 }
 
-std::vector<NodeName> Deliveries::ranked_takers(const std::string& source) const {
-  std::map<NodeName, Duration> failed_at;
-  if (has_backlog(source)) failed_at = chains_.at(source).failed_at;
-  std::vector<NodeName> nodes = takers_of(peers_of(source), directory_.sources.at(source));
-  std::ranges::stable_sort(nodes, {}, [&](const NodeName& node) {
-    return std::pair(!roster_.is_open(node, source),
-                     failed_at.contains(node) ? failed_at.at(node) : Duration::min());
-  });
-  return nodes;
-}
-
-std::vector<NodeName> Deliveries::fed(const std::string& source) const {
-  const Placement& placement = directory_.sources.at(source).placement;
-  std::vector<NodeName> nodes = ranked_takers(source);
-  std::erase_if(nodes, [&](const NodeName& node) { return !placement.is_replica(node); });
-  nodes.resize(std::min(nodes.size(), placement.majority()));
-  return nodes;
-}
-
 void Deliveries::deliver(Parcel parcel, Done done) {
   const SourceRecord& record = directory_.sources.at(parcel.source);
-  const auto delivery = std::make_shared<Delivery>(Delivery{
-      std::make_shared<const Parcel>(std::move(parcel)), std::move(done), record.placement, now()});
-  const std::string& source = delivery->parcel->source;
-  const SpanId& span = delivery->parcel->of.span;
+  const auto delivery = std::make_shared<Delivery>(
+      Delivery{std::move(parcel), std::move(done), record.placement, now()});
+  const std::string& source = delivery->parcel.source;
+  const SpanId& span = delivery->parcel.of.span;
+  const ChainPeers peers{environment_.transport.self(), source, record.placement, roster_};
   Chain& chain = chains_[source];
-  if (!has_backlog(source)) chain.failed_at.clear();
   if (chain.under_way++ == 0) chain.busy_since = now();
-  const std::vector<NodeName> first = fed(source);
-  for (const NodeName& node : ranked_takers(source)) {
-    // No peer can give a replica the file for rows that it has. Its report may not show the last.
-    const gateway::Stock own = stock_on(node, peers_of(source), record);
+  if (delivery->parcel.file) delivery->loan = chain.lent.emplace(span, delivery->parcel.file);
+  for (const NodeName& node : takers_of(peers, record)) {
+    // A node that is joining copies a backlog with all else that it lacks, but no peer offers it
+    // the file for rows that it has. Its report may not show the last of those.
+    const gateway::Stock own = stock_on(node, peers, record);
     const bool is_new = span.kind == SpanKind::live || own.by_hash ||
                         own.rows.covers({span.range.after, span.range.after + 1});
     if (!is_new) chain.backlog_at = now();
-    delivery->is_backlog |= !is_new;
-    if (is_new || std::ranges::count(first, node) > 0) {
-      send_to(node, delivery);
-    } else if (record.placement.is_replica(node)) {
-      delivery->spares.push_back(node);
-    }
+    if (!is_new && !record.placement.is_replica(node)) continue;
+    ++delivery->awaited;
+    send_to(node, delivery, 1);
   }
   delivery->failure = unavailable("no replica of {} is up", source);
   settle(*delivery);
 }
 
-void Deliveries::send_to(const NodeName& node, const DeliveryPtr& delivery) {
-  delivery->awaited.insert(node);
-  const Parcel& parcel = *delivery->parcel;
-  std::optional<std::multiset<Range>::iterator> listed;
-  if (delivery->is_backlog) {
-    listed = chains_[parcel.source].coming[node].insert(parcel.of.span.range);
-    tell_coming(parcel.source, node);
+void Deliveries::send_to(const NodeName& node, const DeliveryPtr& delivery, int attempt) {
+  const Parcel& parcel = delivery->parcel;
+  auto take_answer = std::bind_front(&Deliveries::answered, this, node, delivery);
+  if (!parcel.file) {
+    return calls_.live.call(node, LivePut{parcel.source, parcel.of, parcel.live_bytes},
+                            kAnswerWithin, std::move(take_answer));
   }
-  sender_to(node).send(delivery->parcel, [=, this](const Result<Holding>& answer) {
-    if (listed) {
-      chains_[delivery->parcel->source].coming[node].erase(*listed);
-      tell_coming(delivery->parcel->source, node);
-    }
-    answered(node, delivery, answer);
-  });
-}
-
-PieceSender& Deliveries::sender_to(const NodeName& node) {
-  return senders_.try_emplace(node, environment_, pieces_, node).first->second;
-}
-
-void Deliveries::tell_coming(const std::string& source, const NodeName& node) {
-  const std::multiset<Range>& ranges = chains_[source].coming[node];
-  const Tidings tidings{.coming = {{source, {ranges.begin(), ranges.end()}}}};
-  environment_.transport.send(node, kTidingsChannel, tagged::encode(tidings));
-}
-
-void Deliveries::watch_second(const DeliveryPtr& delivery, Duration period) {
-  std::map<NodeName, uint64_t> taken_before;
-  for (const NodeName& node : delivery->awaited) taken_before[node] = sender_to(node).taken_bytes();
-  environment_.runtime.after(period, [=, this, weak = std::weak_ptr(delivery)] {
-    const DeliveryPtr late = weak.lock();
-    if (!late || !late->done || late->spares.empty()) return;
-    const PieceSender& spare = sender_to(late->spares.front());
-    // One span shows how fast the third is, and it needs that one anyway.
-    bool is_spare_needed = !spare.bytes_per_s() && spare.is_idle();
-    for (const auto& [node, before] : taken_before) {
-      const auto taken = static_cast<double>(sender_to(node).taken_bytes() - before);
-      if (late->awaited.contains(node) &&
-          kFarFasterTimes * taken <= spare.bytes_per_s().value_or(0) * to_seconds(period)) {
-        chains_[late->parcel->source].failed_at[node] = now();
-        is_spare_needed = true;
-      }
-    }
-    is_spare_needed ? send_to_spare(late) : watch_second(late, period);
-  });
-}
-
-void Deliveries::send_to_spare(const DeliveryPtr& delivery) {
-  if (!delivery->done || delivery->spares.empty()) return;
-  send_to(delivery->spares.front(), delivery);
-  delivery->spares.pop_front();
+  if (node == environment_.transport.self()) {
+    return calls_.questions.call(
+        node, SpanOffer{parcel.source, parcel.of, parcel.path, parcel.may_be_old}, kPatience,
+        std::move(take_answer));
+  }
+  calls_.questions.call(
+      node, SpanOffer{parcel.source, parcel.of}, kAnswerWithin,
+      [=, this, sent_at = now()](const Result<Holding>& answer) {
+        const bool is_lost = !answer.ok() && now() - sent_at >= kAnswerWithin;
+        const bool is_fetching = answer.ok() && *answer == Holding::lacks;
+        if (delivery->done && roster_.is_up(node) && now() - delivery->began < kPatience &&
+            (is_fetching || (is_lost && attempt < kAttemptsMax))) {
+          return send_to(node, delivery, is_lost ? attempt + 1 : 1);
+        }
+        take_answer(is_fetching ? unavailable("{} has yet to fetch the span", node) : answer);
+      });
 }
 
 void Deliveries::answered(const NodeName& node, const DeliveryPtr& delivery,
                           const Result<Holding>& answer) {
-  delivery->awaited.erase(node);
+  --delivery->awaited;
   delivery->is_kept |= answer.ok();
   if (!answer.ok()) {
     delivery->failure = answer.status();
-    Chain& chain = chains_[delivery->parcel->source];
-    chain.failed_at[node] = now();
-    const bool timed_out = !delivery->parcel->file &&
-                           now() - delivery->began >= PieceSender::kPatienceMin &&
-                           roster_.is_up(node);
+    const bool timed_out =
+        !delivery->parcel.file && now() - delivery->began >= kAnswerWithin && roster_.is_up(node);
     if (timed_out && ++delivery->unanswered >= delivery->placement.majority())
-      chain.unanswered_at = now();
-  }
-  if (!answer.ok() || *answer != Holding::has) {
-    send_to_spare(delivery);
-  } else if (delivery->placement.is_replica(node) && ++delivery->copies == 1 &&
-             !delivery->spares.empty()) {
-    watch_second(delivery, std::max(kSpareAfterMin, kSpareAfterTimes * (now() - delivery->began)));
+      chains_[delivery->parcel.source].unanswered_at = now();
+  } else if (*answer == Holding::has && delivery->placement.is_replica(node)) {
+    ++delivery->copies;
   }
   settle(*delivery);
 }
 
 void Deliveries::settle(Delivery& delivery) {
+  Chain& chain = chains_[delivery.parcel.source];
+  if (delivery.awaited == 0 && delivery.loan) chain.lent.erase(*delivery.loan);
   const bool is_safe = delivery.copies >= delivery.placement.majority();
-  if (!delivery.done || (!is_safe && !delivery.awaited.empty())) return;
+  if (!delivery.done || (!is_safe && delivery.awaited > 0)) return;
   // The caller may put its next span at once, and that is no pause.
-  Chain& chain = chains_[delivery.parcel->source];
   environment_.runtime.after(Roster::kReportEvery, [&chain] { --chain.under_way; });
   Done done = std::exchange(delivery.done, nullptr);
   if (!delivery.is_kept) return done(delivery.failure);
   done(is_safe ? gateway::Need::has : gateway::Need::later);
-}
-
-void Deliveries::tick() {
-  for (auto& [source, chain] : chains_) {
-    std::erase_if(chain.coming, [](const auto& to_node) { return to_node.second.empty(); });
-    for (const auto& [node, ranges] : chain.coming) tell_coming(source, node);
-  }
-  for (auto& [node, sender] : senders_) {
-    if (!roster_.is_up(node)) sender.give_up(unavailable("{} is down", node));
-    sender.limit(roster_.room_of(node).now);
-  }
 }
 
 }  // namespace weir::office

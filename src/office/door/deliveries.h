@@ -1,30 +1,35 @@
 // Gets each span to a majority of its chain's replicas.
 //
-// New data goes to all of them. A backlog goes to two, and the third copies it from those when the
-// office has room. The door stays with its two until one fails, or the third is far faster: the
-// third must first copy all that it has missed, so a change costs a slow office dearly.
+// A live span is sent to all of them. A sealed one is offered to all, and each fetches it at its
+// own pace, from this node or from a peer that has it by then. So the quickest two make the
+// majority, and nobody has to choose them.
 #pragma once
 
-#include "office/door/piece_sender.h"
 #include "office/door/stock.h"
 
 namespace weir::office {
+
+// A span whose proof has been checked.
+struct Parcel {
+  std::string source;
+  SpanQuestion of;
+  std::string live_bytes;
+  std::string path;  // of a sealed one
+  std::shared_ptr<const File> file;
+  bool may_be_old = false;  // as in SpanOffer
+};
 
 // Lives on the loop, as long as its node. All that it is given must outlive it.
 class Deliveries {
  public:
   using Done = Callback<Result<gateway::Need>>;
 
-  Deliveries(Environment environment, Calls& pieces, const Directory& directory,
-             const Roster& roster)
-      : environment_(environment), pieces_(pieces), directory_(directory), roster_(roster) {}
+  Deliveries(Environment environment, DoorCalls& calls, const Directory& directory,
+             const Roster& roster);
 
-  // The source must be enrolled, here and below.
+  // The source must be enrolled.
   void deliver(Parcel parcel, Done done);
-  void tick();
 
-  // The replicas that get the chain's backlog.
-  std::vector<NodeName> fed(const std::string& source) const;
   bool has_backlog(const std::string& source) const;
   // Whether spans have been under way without a pause for some time.
   bool is_busy(const std::string& source) const;
@@ -35,8 +40,8 @@ class Deliveries {
   struct Delivery;
   using DeliveryPtr = std::shared_ptr<Delivery>;
   struct Chain {
-    std::map<NodeName, Duration> failed_at;  // in this backlog
-    std::map<NodeName, std::multiset<Range>> coming;
+    // Each is lent for as long as a replica has yet to answer its offer.
+    std::multimap<SpanId, std::shared_ptr<const File>> lent;
     Duration backlog_at = Duration::min();
     Duration unanswered_at = Duration::min();
     Duration busy_since{};
@@ -44,21 +49,14 @@ class Deliveries {
   };
 
   Duration now() const { return environment_.runtime.now(); }
-  ChainPeers peers_of(const std::string& source) const;
-  std::vector<NodeName> ranked_takers(const std::string& source) const;
-  void send_to(const NodeName& node, const DeliveryPtr& delivery);
-  void send_to_spare(const DeliveryPtr& delivery);
-  void watch_second(const DeliveryPtr& delivery, Duration period);
-  void tell_coming(const std::string& source, const NodeName& node);
-  PieceSender& sender_to(const NodeName& node);
+  void send_to(const NodeName& node, const DeliveryPtr& delivery, int attempt);
   void answered(const NodeName& node, const DeliveryPtr& delivery, const Result<Holding>& answer);
   void settle(Delivery& delivery);
 
   Environment environment_;
-  Calls& pieces_;
+  DoorCalls& calls_;
   const Directory& directory_;
   const Roster& roster_;
-  std::map<NodeName, PieceSender> senders_;
   std::map<std::string, Chain> chains_;
 };
 

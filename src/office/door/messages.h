@@ -4,6 +4,7 @@
 
 #include "gateway/door.h"
 #include "office/cluster/calls.h"
+#include "transfer/port.h"
 
 namespace weir::office {
 
@@ -11,17 +12,17 @@ using gateway::SpanQuestion;
 
 inline constexpr std::string_view kTidingsChannel = "office-tidings";
 
-// A node's door and its replicas share these. No question waits behind a piece.
+// A node's door and its replicas share these. No question waits behind a span.
 struct DoorCalls {
   explicit DoorCalls(Environment environment)
       : questions(environment, "office-questions"),
-        pieces(environment, "office-pieces", Priority::bulk) {}
+        live(environment, "office-live", Priority::bulk),
+        port(environment, "office-pieces") {}
 
   Calls questions;
-  Calls pieces;
+  Calls live;
+  transfer::Port port;
 };
-
-inline constexpr uint64_t kPieceBytes = 512 << 10;
 
 struct HeardFile {
   std::string source;
@@ -37,22 +38,14 @@ struct HeardFile {
 struct GatewayNote {
   std::string source;
   gateway::Progress progress;
-  std::vector<NodeName> fed;      // the replicas that this door gives a backlog to, if it has one
+  std::vector<NodeName> fed;      // the majority that lacks the least, if there is a backlog
   bool office_is_slower = false;  // spans are waiting at this door
-};
-
-// The spans of a backlog that a door is sending to this replica, or has queued for it. The door
-// says so ten times a second, so that the replica does not also copy them from a peer.
-struct Coming {
-  std::string source;
-  std::set<Range> ranges;
 };
 
 // All that a door has heard since its last such message, of all chains. It has no answer.
 struct Tidings {
   std::vector<GatewayNote> notes;
   std::vector<HeardFile> files;
-  std::vector<Coming> coming;
 };
 
 // How one replica stands to a span.
@@ -72,29 +65,36 @@ struct SpanQuery {
   std::vector<SpanQuestion> spans;
 };
 
-// A whole live span, or kPieceBytes of a sealed one. Pieces may come in any order, and more than
-// once. The answer is `lacks` while others are missing.
-struct SpanPiece {
+// A sealed span that the door lends (gateway/span_item.h). While the replica is fetching it, the
+// answer is `lacks`, and the door repeats the offer.
+struct SpanOffer {
   static constexpr uint8_t kId = 2;
+  static constexpr Duration kAnsweredWithin = 1s;  // unless it has a path
   using Reply = Holding;
 
   std::string source;
   SpanQuestion of;
-  uint64_t offset = 0;
-  std::string bytes;
-  std::string path;  // only to the door's own node: the whole span's file, in place of any bytes
+  std::string path;         // only to the door's own node: the span's file
   bool may_be_old = false;  // an earlier process may have tried to sync that file, and failed
 };
 
-// Asks for kPieceBytes of a span in the replica's window.
-struct WindowPiece {
+// Only to the door's own node: has its replica give a span of its window a second name.
+struct WindowLink {
   static constexpr uint8_t kId = 3;
-  using Reply = std::string;
+  using Reply = Done;
 
   std::string source;
   SpanId span;
-  uint64_t offset = 0;
-  std::string path;  // only to the door's own node: where to link the whole file instead
+  std::string path;
+};
+
+struct LivePut {
+  static constexpr uint8_t kId = 1;
+  using Reply = Holding;
+
+  std::string source;
+  SpanQuestion of;
+  std::string bytes;
 };
 
 }  // namespace weir::office

@@ -5,7 +5,6 @@
 
 #include "office/cluster/key_witnesses.h"
 #include "office/cluster/report_parts.h"
-#include "office/door/window_fetch.h"
 
 namespace weir::office {
 namespace {
@@ -31,6 +30,11 @@ Status check_live(const gateway::LiveSpan& span, const SourceKeys& keys, Checked
   if (span.proof.span.kind != SpanKind::live) return forbidden("a sealed span came as a live one");
   WEIR_TRY(keys.check(span.proof, checked));
   return checked == Checked::no ? span.proof.check_bytes(span.bytes) : ok();
+}
+
+Status check_sealed(const SpanProof& proof, const SourceKeys& keys, Checked checked) {
+  if (proof.span.kind != SpanKind::sealed) return forbidden("a live span came as a sealed one");
+  return keys.check(proof, checked);
 }
 
 HeardFile heard_file(gateway::Arrival arrival, const FileHead& head) {
@@ -123,7 +127,8 @@ OfficeDoor::OfficeDoor(Environment environment, DoorCalls& calls, const Director
       directory_(directory),
       roster_(roster),
       calls_(calls),
-      deliveries_(environment, calls.pieces, directory, roster) {}
+      deliveries_(environment, calls, directory, roster),
+      window_fetches_(environment, calls) {}
 
 void OfficeDoor::adopt() {
   std::erase_if(chains_, [&](const auto& one) { return !directory_.sources.contains(one.first); });
@@ -138,7 +143,8 @@ void OfficeDoor::adopt() {
 
 void OfficeDoor::tick() {
   for (auto& [source, chain] : chains_) chain.stock.reset();
-  deliveries_.tick();
+  // While this node's diodes need most of its network (intake/diode_queues.h).
+  calls_.port.fetcher().limit(roster_.room_of(environment_.transport.self()).now);
 }
 
 ChainPeers OfficeDoor::peers_of(const std::string& source) const {
@@ -159,7 +165,7 @@ const Stock* OfficeDoor::stock(const std::string& source) const {
   if (!chain.stock) {
     Stock& stock = chain.stock.emplace(stock_of(peers_of(source), directory_));
     stock.keys = chain.keys->current();
-    for (const NodeName& node : deliveries_.fed(source)) {
+    for (const NodeName& node : ranked_replicas(peers_of(source), directory_.sources.at(source))) {
       stock.best_nodes.push_back(directory_.nodes.at(node).http);
     }
     const Duration unanswered_at = std::max(chain.unanswered_at, deliveries_.unanswered_at(source));
@@ -226,7 +232,13 @@ void OfficeDoor::note(const std::string& source, gateway::Progress progress) {
   if (!chains_.contains(source)) return;
   bound_texts(progress);
   GatewayNote note{source, std::move(progress), {}, deliveries_.is_busy(source)};
-  if (deliveries_.has_backlog(source)) note.fed = deliveries_.fed(source);
+  // A gateway may offer its backlog to other doors than the one that it tells of it.
+  if (deliveries_.has_backlog(source) ||
+      (!note.progress.gateway.empty() && note.progress.waiting_bytes > 0)) {
+    const SourceRecord& record = directory_.sources.at(source);
+    note.fed = ranked_replicas(peers_of(source), record);
+    note.fed.resize(std::min(note.fed.size(), record.placement.majority()));
+  }
   for (const NodeName& node : takers_of(peers_of(source), directory_.sources.at(source))) {
     tidings_for(node).notes.push_back(note);
   }
@@ -310,6 +322,13 @@ void OfficeDoor::conclude(Poll& poll) {
   std::exchange(poll.done, nullptr)(std::move(needs));
 }
 
+Status OfficeDoor::check(const std::string& source, const SpanProof& proof) {
+  WEIR_ASSIGN(const Keys keys, keys_of(source));
+  Status checked = check_sealed(proof, *keys, Checked::no);
+  if (!checked.ok()) note_refusal(message_of(checked));
+  return checked;
+}
+
 void OfficeDoor::put(const std::string& source, gateway::LiveSpan span, Checked checked,
                      Deliveries::Done done) {
   auto check = [source, span = std::move(span),
@@ -326,11 +345,10 @@ void OfficeDoor::put(const std::string& source, SpanProof proof, std::string pat
                           proof.origin.head.position < chains_.at(source).first_head;
   auto check = [&fs = environment_.fs, source, may_be_old, proof = std::move(proof),
                 path = std::move(path), checked](const SourceKeys& keys) -> Result<Parcel> {
-    if (proof.span.kind != SpanKind::sealed) return forbidden("a live span came as a sealed one");
-    WEIR_TRY(keys.check(proof, checked));
+    WEIR_TRY(check_sealed(proof, keys, checked));
     WEIR_ASSIGN(const std::shared_ptr<File> file, fs.open(path, OpenMode::read));
     // Even this process may have taken some of its packets under a key that is now revoked.
-    if (!proof.is_by_packets()) WEIR_TRY(proof.check_bytes(*file));
+    if (!proof.is_by_packets() && checked != Checked::by_digest) WEIR_TRY(proof.check_bytes(*file));
     return Parcel{source, {proof.span, proof.origin}, {}, path, file, may_be_old};
   };
   check_and_deliver(source, {fmt::format("door-check{}", ++puts_ % kCheckLanes), Priority::bulk},
@@ -362,8 +380,7 @@ void OfficeDoor::fetch(const std::string& source, SpanId span, std::string path,
   std::erase_if(nodes, [&](const NodeName& node) {
     return !roster_.replica_on(node, source)->window.covers(span.range);
   });
-  fetch_from_window(environment_, calls_.pieces, std::move(nodes),
-                    {source, span, 0, std::move(path)}, std::move(done));
+  window_fetches_.fetch(std::move(nodes), {source, span, std::move(path)}, std::move(done));
 }
 
 void OfficeDoor::note_refusal(std::string why) {

@@ -6,6 +6,7 @@
 #include "base/metrics.h"
 #include "office/door/deliveries.h"
 #include "office/door/source_keys.h"
+#include "office/door/window_fetch.h"
 
 namespace weir::office {
 
@@ -27,6 +28,7 @@ class OfficeDoor final : public gateway::Door {
   void note(const std::string& source, gateway::Progress progress) override;
   void ask(const std::string& source, std::vector<SpanQuestion> spans,
            Callback<Result<std::vector<gateway::Need>>> done) override;
+  Status check(const std::string& source, const SpanProof& proof) override;
   void put(const std::string& source, gateway::LiveSpan span, gateway::Checked checked,
            Deliveries::Done done) override;
   void put(const std::string& source, SpanProof proof, std::string path, gateway::Checked checked,
@@ -68,6 +70,7 @@ class OfficeDoor final : public gateway::Door {
   const Roster& roster_;
   DoorCalls& calls_;
   Deliveries deliveries_;
+  WindowFetches window_fetches_;
   bool is_choked_ = false;
   std::map<std::string, Chain> chains_;
   std::map<NodeName, Tidings> unsent_;

@@ -23,10 +23,10 @@ TEST_F(AtTheDoor, ASpanIsDeliveredOnceTwoReplicasHaveSyncedIt) {
   EXPECT_TRUE(door().stock("s01")->covers(id_of(*span)));
 }
 
-TEST_F(AtTheDoor, ABacklogGoesToTwoReplicasAndTheThirdCopiesIt) {
+TEST_F(AtTheDoor, EachByteOfABacklogReachesEachReplicaOnce) {
   uint64_t sent_bytes = 0;
   world_.network.tap = [&](std::string_view channel, std::string& message) {
-    if (channel == "office-pieces") sent_bytes += message.size();
+    if (channel == "office-pieces" || channel == "span-chunks") sent_bytes += message.size();
   };
   world_.plant().rows_per_tick = 10'000;
   world_.run_for(3s);
@@ -37,9 +37,9 @@ TEST_F(AtTheDoor, ABacklogGoesToTwoReplicasAndTheThirdCopiesIt) {
     ASSERT_EQ(put(span).value(), Need::has);
     span_bytes += span->size_bytes();
   }
-  ASSERT_GT(spans.back()->size_bytes(), 2 * kPieceBytes);
-  EXPECT_LT(sent_bytes, span_bytes * 1.01);
+  ASSERT_GT(spans.back()->size_bytes(), 1 << 20);
   EXPECT_TRUE(world_.eventually([&] { return copies_of(spans.back()) == 3; }));
+  EXPECT_LT(sent_bytes, 2 * span_bytes * 1.01);
   world_.network.tap = nullptr;
 }
 
@@ -52,24 +52,25 @@ class AtTheDoorWithoutCompaction : public testing::WithParamInterface<uint64_t>,
   }
 };
 
-TEST_P(AtTheDoorWithoutCompaction, OnASlowNetworkTheSecondReplicaStaysAndGetsEachByteOnce) {
+TEST_P(AtTheDoorWithoutCompaction, OnASlowNetworkEachReplicaGetsEachByteOnce) {
   world_.network.faults.bulk_spread = 600ms;
   uint64_t sent_bytes = 0;
   world_.network.tap = [&](std::string_view channel, const std::string& message) {
-    if (channel == "office-pieces") sent_bytes += message.size();
+    if (channel == "office-pieces" || channel == "span-chunks") sent_bytes += message.size();
   };
-  const NodeName second = second_fed();
   const std::vector<SpanPtr> spans = put_a_backlog();
   EXPECT_TRUE(world_.eventually([&] { return copies_of(spans.back()) == 3; }));
-  ASSERT_GT(world_.scheduler.now() - began_, 10s);
-  EXPECT_EQ(second_fed(), second);
+  // Longer than a replica waits before it pulls what a peer has.
+  ASSERT_GT(world_.scheduler.now() - began_, 5s);
   uint64_t span_bytes = 0;
   for (const SpanPtr& span : spans) span_bytes += span->size_bytes();
-  EXPECT_LT(sent_bytes, span_bytes + 2 * spans.back()->size_bytes());  // the third's trial
-  Metrics metrics;
-  world_.office(second).report(metrics);
-  EXPECT_THAT(metrics.prometheus_text(),
-              testing::HasSubstr("weir_office_copied_bytes_total{source=\"s01\"} 0\n"));
+  EXPECT_LT(sent_bytes, 2 * span_bytes * 1.01);
+  for (const NodeName& node : world_.up()) {
+    Metrics metrics;
+    world_.office(node).report(metrics);
+    EXPECT_THAT(metrics.prometheus_text(),
+                testing::HasSubstr("weir_office_copied_bytes_total{source=\"s01\"} 0\n"));
+  }
   world_.network.tap = nullptr;
 }
 
@@ -283,7 +284,8 @@ TEST(Door, OneThatCannotPassFilesOnSendsItsDiodeElsewhere) {
                 [&](const NodeName& node) { return std::ranges::count(replicas, node) > 0; });
   bool has_failed_over = false;
   world.network.tap = [&](std::string_view channel, std::string& message) {
-    if (!has_failed_over && (channel == kTidingsChannel || channel == "office-pieces"))
+    if (!has_failed_over &&
+        (channel == kTidingsChannel || channel == "office-live" || channel == "office-pieces"))
       message.clear();
   };
   world.link().divert = [&](const SharedBytes& file) {

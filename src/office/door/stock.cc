@@ -47,7 +47,60 @@ std::string refusal_of(const ChainPeers& chain, const Directory& directory) {
   return fmt::format("no replica of {} is up, or can be reached from this node", chain.source);
 }
 
+Runs rows_of(const Holdings& holdings) {
+  Runs rows;
+  rows.append({{}, holdings.applied});
+  for (const Range& run : holdings.held) rows.append(run);
+  return rows;
+}
+
+uint64_t positions_in(const Runs& runs) {
+  uint64_t positions = 0;
+  for (const Range& run : runs.runs) positions += run.last.value - run.after.value;
+  return positions;
+}
+
+// For each holder that is up: how many positions it lacks of those that some holder has as a file.
+// Live spans on their way do not count, so all are level unless there is a backlog.
+template <class Peers>
+std::map<NodeName, uint64_t> shortfalls_in(const Peers& chain) {
+  std::map<NodeName, uint64_t> shortfalls;
+  std::vector<Runs> sealed;
+  for (const NodeName& node : chain.placement.holders()) {
+    const ReplicaReport* report = chain.report_of(node);
+    if (report == nullptr) continue;
+    shortfalls[node] = 0;
+    sealed.push_back(report->sealed);
+  }
+  const Runs files = Runs::in_at_least(1, sealed);
+  for (auto& [node, shortfall] : shortfalls) {
+    const Runs has = Runs::in_at_least(2, {files, rows_of(chain.report_of(node)->holdings)});
+    shortfall = positions_in(files) - positions_in(has);
+  }
+  return shortfalls;
+}
+
 }  // namespace
+
+std::vector<NodeName> ranked_replicas(const ChainPeers& chain, const SourceRecord& record) {
+  std::vector<NodeName> nodes = takers_of(chain, record);
+  std::erase_if(nodes, [&](const NodeName& node) { return !chain.placement.is_replica(node); });
+  const std::map<NodeName, uint64_t> shortfalls = shortfalls_in(chain);
+  std::ranges::stable_sort(nodes, {}, [&](const NodeName& node) {
+    return std::pair(!chain.roster.is_open(node, chain.source), shortfalls.at(node));
+  });
+  return nodes;
+}
+
+bool lags_behind_a_majority(const PeerProgress& chain) {
+  const std::map<NodeName, uint64_t> shortfalls = shortfalls_in(chain);
+  const auto own = shortfalls.find(chain.self);
+  if (own == shortfalls.end()) return false;
+  const size_t ahead = std::ranges::count_if(shortfalls, [&](const auto& peer) {
+    return peer.second < own->second && chain.is_open(peer.first);
+  });
+  return ahead >= chain.placement.majority();
+}
 
 std::vector<NodeName> takers_of(const ChainPeers& chain, const SourceRecord& record) {
   std::vector<NodeName> nodes = chain.placement.replicas;
@@ -74,8 +127,7 @@ Stock stock_on(const NodeName& node, const ChainPeers& chain, const SourceRecord
   // A replica that is still completing an earlier lineage counts in that one's positions.
   const Holdings& holdings = report->holdings;
   if (holdings.breaks != record.breaks.size() || holdings.era != holdings.breaks) return stock;
-  stock.rows.append({{}, holdings.applied});
-  for (const Range& run : holdings.held) stock.rows.append(run);
+  stock.rows = rows_of(holdings);
   stock.sealed = report->sealed;
   return stock;
 }

@@ -1,12 +1,14 @@
 #include "office/door/window_fetch.h"
 
+#include "gateway/span_item.h"
 #include "span/span.h"
 
 namespace weir::office {
 namespace {
 
-constexpr size_t kUnderWayMax = 4;
-constexpr Duration kTimeout = 5s;
+constexpr Duration kLinkTimeout = 5s;
+
+Lane lane_of(const WindowLink& wanted) { return {"fetch-" + wanted.source, Priority::bulk}; }
 
 Status check_file(FileSystem& fs, const std::string& path) {
   WEIR_ASSIGN(const auto file, fs.open(path, OpenMode::read));
@@ -14,103 +16,68 @@ Status check_file(FileSystem& fs, const std::string& path) {
   return verify_bytes(*span);
 }
 
-struct Fetch : std::enable_shared_from_this<Fetch> {
-  Fetch(Environment environment, Calls& pieces) : environment(environment), pieces(pieces) {}
-
-  Lane lane() const { return {"fetch-" + wanted.source, Priority::bulk}; }
-
-  void try_next_node() {
-    if (nodes.empty()) {
-      return environment.runtime.offload(
-          lane(), [&fs = environment.fs, path = wanted.path] { fs.remove(path).IgnoreError(); },
-          [self = shared_from_this()] { self->done(self->failure); });
-    }
-    node = nodes.front();
-    nodes.erase(nodes.begin());
-    failure = ok();
-    next_offset = 0;
-    if (node != environment.transport.self()) return advance();
-    next_offset = wanted.span.size_bytes;
-    ++under_way;
-    pieces.call(node, wanted, kTimeout, [self = shared_from_this()](const auto& linked) {
-      self->piece_ended(linked.status());
-    });
-  }
-
-  void advance() {
-    for (; failure.ok() && under_way < kUnderWayMax && next_offset < wanted.span.size_bytes;
-         next_offset += kPieceBytes) {
-      ++under_way;
-      pieces.call(node, WindowPiece{wanted.source, wanted.span, next_offset}, kTimeout,
-                  std::bind_front(&Fetch::write, shared_from_this(), next_offset));
-    }
-    if (under_way > 0) return;
-    failure.ok() ? check_copy() : try_next_node();
-  }
-
-  // A rotten copy would spoil every mix that it is cancelled out of, and then be fetched again.
-  void check_copy() {
-    environment.runtime.offload(
-        lane(),
-        [&fs = environment.fs, file = file, path = wanted.path] {
-          file->reset();
-          Status checked = check_file(fs, path);
-          if (!checked.ok()) fs.remove(path).IgnoreError();
-          return checked;
-        },
-        [self = shared_from_this()](const Status& checked) {
-          if (checked.ok()) return self->done(checked);
-          self->failure = not_found("the copy on {}: {}", self->node, message_of(checked));
-          self->try_next_node();
-        });
-  }
-
-  void write(uint64_t offset, Result<std::string> bytes) {
-    if (!bytes.ok()) return piece_ended(bytes.status());
-    environment.runtime.offload(
-        lane(),
-        [&fs = environment.fs, file = file, path = wanted.path, offset, bytes = *std::move(bytes)] {
-          if (!*file) {
-            // An earlier try may have left a link to a replica's file, which must not be emptied.
-            const std::string fresh = path + std::string(kTemporarySuffix);
-            WEIR_ASSIGN(auto made, fs.open(fresh, OpenMode::replace));
-            WEIR_TRY(fs.rename(fresh, path));
-            *file = std::move(made);
-          }
-          return (*file)->write(offset, bytes);
-        },
-        std::bind_front(&Fetch::piece_ended, shared_from_this()));
-  }
-
-  void piece_ended(const Status& status) {
-    --under_way;
-    failure.Update(status);
-    advance();
-  }
-
-  Environment environment;
-  Calls& pieces;
-  std::vector<NodeName> nodes;
-  WindowPiece wanted;
-  Callback<Status> done;
-
-  NodeName node;
-  uint64_t next_offset = 0;
-  size_t under_way = 0;
-  Status failure = not_found("no replica keeps that span as its plant sent it");
-  // Used on the lane alone.
-  std::shared_ptr<std::shared_ptr<File>> file = std::make_shared<std::shared_ptr<File>>();
-};
-
 }  // namespace
 
-void fetch_from_window(Environment environment, Calls& pieces, std::vector<NodeName> nodes,
-                       WindowPiece wanted, Callback<Status> done) {
-  const auto fetch = std::make_shared<Fetch>(environment, pieces);
-  if (wanted.span.size_bytes > 0) fetch->nodes = std::move(nodes);
-  fetch->wanted = std::move(wanted);
-  fetch->done = std::move(done);
-  fetch->try_next_node();
+void WindowFetches::fetch(std::vector<NodeName> nodes, WindowLink wanted, Callback<Status> done) {
+  if (wanted.span.size_bytes == 0) nodes.clear();
+  try_next_node(errands_.insert(errands_.end(),
+                                {std::move(nodes), std::move(wanted), std::move(done),
+                                 not_found("no replica keeps that span as its plant sent it")}));
+}
+
+// An earlier try may have left a link to a replica's file, which must not be written over.
+void WindowFetches::try_next_node(Place errand) {
+  environment_.runtime.offload(
+      lane_of(errand->wanted),
+      [&fs = environment_.fs, path = errand->wanted.path, sink = std::move(errand->sink)] {
+        if (sink) sink->discard();
+        return fs.remove(path);
+      },
+      [this, errand](const Status& removed) {
+        if (removed.ok() && !errand->nodes.empty()) return copy(errand);
+        Errand ended = std::move(*errand);
+        errands_.erase(errand);
+        ended.done(removed.ok() ? ended.failure : removed);
+      });
+}
+
+void WindowFetches::copy(Place errand) {
+  const WindowLink& wanted = errand->wanted;
+  const NodeName& node = errand->nodes.front();
+  if (node == environment_.transport.self()) {
+    return calls_.questions.call(
+        node, wanted, kLinkTimeout,
+        [this, errand](const Result<Done>& linked) { check_copy(errand, linked.status()); });
+  }
+  errand->sink = std::make_shared<transfer::Sink>(environment_.fs, wanted.path,
+                                                  wanted.span.size_bytes, lane_of(wanted));
+  errand->fetch =
+      calls_.port.fetcher().fetch({"window " + wanted.source,
+                                   wanted.span.range.after.value,
+                                   gateway::item_of(wanted.source, wanted.span),
+                                   {calls_.port.peer(node)},
+                                   errand->sink},
+                                  std::bind_front(&WindowFetches::check_copy, this, errand));
+}
+
+// A rotten copy would spoil every mix that it is cancelled out of, and then be fetched again.
+void WindowFetches::check_copy(Place errand, const Status& copied) {
+  environment_.runtime.offload(
+      lane_of(errand->wanted),
+      [&fs = environment_.fs, path = errand->wanted.path, node = errand->nodes.front(), copied] {
+        const Status checked = copied.ok() ? check_file(fs, path) : ok();
+        return checked.ok() ? copied : not_found("the copy on {}: {}", node, message_of(checked));
+      },
+      [this, errand](const Status& outcome) {
+        if (!outcome.ok()) {
+          errand->failure = outcome;
+          errand->nodes.erase(errand->nodes.begin());
+          return try_next_node(errand);
+        }
+        Callback<Status> done = std::move(errand->done);
+        errands_.erase(errand);
+        done(outcome);
+      });
 }
 
 }  // namespace weir::office

@@ -14,7 +14,7 @@ constexpr Duration kDiodeWaitMax = 3s;
 }  // namespace
 
 Intake::Intake(Environment environment, const OfficeOptions& options, const Roster& roster,
-               gateway::Door& door, Exports::AskReplica ask_replica)
+               gateway::Door& door, transfer::Fetcher& fetcher, Exports::AskReplica ask_replica)
     : listings_(environment.fs, options.data_folder),
       environment_{environment.runtime, listings_, environment.transport},
       roster_(roster),
@@ -30,7 +30,7 @@ Intake::Intake(Environment environment, const OfficeOptions& options, const Rost
                .solver_threads = options.solver_threads},
               {{"own", door, gateway::Checked::by_this_process}}),
       door_server_(environment_, options.data_folder + "/incoming",
-                   {door, std::bind_front(&Intake::keys_for_gateways, this),
+                   {door, fetcher, std::bind_front(&Intake::keys_for_gateways, this),
                     [this] { return ended_keys(*directory_); }}),
       hand_over_(environment_, roster, engine_, std::bind_front(&Intake::take, this)),
       exports_(environment_.runtime, roster, engine_, std::move(ask_replica)),

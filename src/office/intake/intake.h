@@ -23,7 +23,7 @@ class Intake {
  public:
   // It moves what release 0.3 left on the disk, so call it before the loop runs.
   Intake(Environment environment, const OfficeOptions& options, const Roster& roster,
-         gateway::Door& door, Exports::AskReplica ask_replica);
+         gateway::Door& door, transfer::Fetcher& fetcher, Exports::AskReplica ask_replica);
 
   // `directory` must stay until the next call.
   void adopt(const Directory& directory);

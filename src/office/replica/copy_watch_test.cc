@@ -63,7 +63,8 @@ TEST_F(LastCopies, AReplicaWithoutRoomForThemStaysGated) {
 }
 
 TEST_F(LastCopies, OneThatRunsOutOfRoomShowsAsGatedAgain) {
-  world.machine("o1").disk.faults.full_under = "/chains/";
+  // Its cache too. If it solves the chain itself, it would otherwise take each file by a hard link.
+  world.machine("o1").disk.faults.full_under = "/data/c";
   world.run_for(5s);
   lose_the_plant();
   EXPECT_TRUE(world.eventually([&] { return has_alarm(world, "copies_missing"); }));
@@ -122,7 +123,7 @@ TEST_F(LastCopies, ASealedSpanIsCopiedThoughThePeersHaveItsTicks) {
   for (const NodeName node : {"o2", "o3"}) world.machine(node).disk.faults.full_under = "/era-0/";
   world.link().divert = [this](const SharedBytes& file) { world.deliver(file, "o1"); };
   world.network.tap = [](std::string_view channel, std::string& message) {
-    if (channel == "office-pieces") message.clear();
+    if (channel == "office-live" || channel == "office-pieces") message.clear();
   };
   world.run_for(5s);
   lose_the_plant();

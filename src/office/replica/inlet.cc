@@ -11,7 +11,6 @@ constexpr uint64_t kOfferedLiveBytesMax = 128 << 20;
 constexpr size_t kRememberedMax = 100'000;
 constexpr Duration kRetryAfter = 2s;
 constexpr Duration kRetrySoonAfter = 200ms;
-constexpr Duration kExpectedFor = 1s;
 constexpr Duration kShownFor = 1min;
 
 const char* remedy_for(const Status& refusal) {
@@ -42,25 +41,21 @@ Inlet::Inlet(Parts parts, const std::string& folder, std::function<void()> forke
       seal_files_(parts.seal_files),
       histories_(parts.histories),
       forked_(std::move(forked)),
-      incoming_(parts.environment, store_.source(), folder + "/incoming",
-                std::bind_front(&Inlet::take_file, this, SealFiles::By::link)) {}
-
-void Inlet::expect(const NodeName& door, std::set<Range> ranges) {
-  expected_[door] = {now(), std::move(ranges)};
-  tell_store_what_comes();
-}
+      incoming_(
+          parts.environment, parts.port, parts.peers, folder + "/incoming",
+          {std::bind_front(&Inlet::holding, this), std::bind_front(&Inlet::note_some_came, this),
+           std::bind_front(&Inlet::take_file, this, SealFiles::By::link),
+           std::bind_front(&Inlet::note_no_room, this)}) {}
 
 void Inlet::tell_store_what_comes() {
-  std::erase_if(expected_,
-                [&](const auto& one) { return now() - one.second.first > kExpectedFor; });
-  std::set<Range> all;
-  for (const auto& [door, said] : expected_) all.insert(said.second.begin(), said.second.end());
-  seal_files_.expect(mode_ == Mode::open ? std::move(all) : std::set<Range>());
+  const bool expects_some = mode_ == Mode::open && !incoming_.is_empty();
+  if (std::exchange(expects_some_, expects_some) || expects_some)
+    seal_files_.expect(expects_some ? incoming_.ranges() : std::set<Range>());
 }
 
 void Inlet::tick() {
-  if (!expected_.empty()) tell_store_what_comes();
   incoming_.tick();
+  tell_store_what_comes();
   live_room_.measure(store_, now());
   while (!asked_.empty() && asked_.begin()->last <= store_.applied().position)
     asked_.erase(asked_.begin());
@@ -129,31 +124,41 @@ bool Inlet::is_gap_offered() const {
   return !asked_.empty() && asked_.begin()->after <= store_.applied().position;
 }
 
-void Inlet::take(SpanPiece piece, Done done) {
-  const SpanId span = piece.of.span;
-  if (span.kind == SpanKind::live) {
-    return take_live(piece.of, share(std::move(piece.bytes)), std::move(done));
-  }
-  piece_bytes_ += piece.bytes.size();
-  const Holding now_holding = holding(piece.of);
-  // A piece that has come twice waits for the same answer as the first.
-  const bool is_repeat = piece.path.empty() && incoming_.is_whole(span);
+void Inlet::take(const NodeName& door, const SpanOffer& offer, Done done) {
+  const SpanId& span = offer.of.span;
+  if (span.kind != SpanKind::sealed) return done(invalid("a live span was offered as a file"));
+  const Holding now_holding = holding(offer.of);
+  // A repeat waits for the same answer as the first.
+  const bool is_repeat = offer.path.empty() && incoming_.is_whole(span);
   if (!is_lacking(now_holding) && !is_repeat) return done(now_holding);
+  note_some_came(span, now_holding);
+  if (!offer.path.empty()) {
+    const bool may_have_failed_a_sync = offer.may_be_old || failed_at_.contains(span);
+    return take_file(may_have_failed_a_sync ? SealFiles::By::copy : SealFiles::By::link, offer.of,
+                     offer.path, std::move(done));
+  }
+  incoming_.offer(door, offer.of, std::move(done));
+  tell_store_what_comes();
+}
+
+void Inlet::note_some_came(const SpanId& span, Holding holding) {
   // Later seals must not prolong the wait for one that this replica has missed (seal_wait.h).
   if (span.range.after <= store_.sealed().position) sealed_at_ = now();
-  if (now_holding == Holding::lacks_rows) filled_at_ = now();
-  if (!piece.path.empty()) {
-    const bool may_have_failed_a_sync = piece.may_be_old || failed_at_.contains(span);
-    return take_file(may_have_failed_a_sync ? SealFiles::By::copy : SealFiles::By::link, piece.of,
-                     piece.path, std::move(done));
-  }
-  incoming_.add(std::move(piece), [this, span,
-                                   done = std::move(done)](const Result<Holding>& outcome) mutable {
-    if (!absl::IsResourceExhausted(outcome.status()) || holding_in_store(span) == Holding::waits) {
-      return done(outcome);
-    }
-    done(note_failure(span, outcome.status()));
-  });
+  if (holding == Holding::lacks_rows) filled_at_ = now();
+}
+
+Status Inlet::note_no_room(const SpanId& span, const Status& error) {
+  return holding_in_store(span) == Holding::waits ? error : note_failure(span, error);
+}
+
+std::shared_ptr<const File> Inlet::file_of(const SpanId& span) const {
+  const auto [stored, file] = seal_files_.file_of(span.range);
+  return stored && id_of(*stored) == span ? file : nullptr;
+}
+
+void Inlet::take(LivePut put, Done done) {
+  if (put.of.span.kind != SpanKind::live) return done(invalid("a sealed span came as a live one"));
+  take_live(put.of, share(std::move(put.bytes)), std::move(done));
 }
 
 void Inlet::take_live(const SpanQuestion& of, SharedBytes bytes) {
@@ -292,8 +297,8 @@ void Inlet::report(Metrics& metrics) const {
   };
   count("weir_office_installed_bytes_total", "Span bytes stored from the diode.",
         live_bytes_ + sealed_bytes_);
-  count("weir_office_fed_bytes_total", "Bytes of sealed spans that other nodes' doors have sent.",
-        piece_bytes_);
+  count("weir_office_fed_bytes_total", "Bytes of sealed spans fetched when doors offered them.",
+        incoming_.fetched_bytes());
   count("weir_office_copied_bytes_total", "Bytes of the files that were copied from peers.",
         seal_files_.copied_bytes());
   count("weir_office_refused_spans_total", "Spans that could not be stored.", refused_spans_);

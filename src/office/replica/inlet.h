@@ -23,6 +23,8 @@ class Inlet {
     OfficeStore& store;
     SealFiles& seal_files;
     Histories& histories;
+    transfer::Port& port;
+    const PeerProgress& peers;
   };
 
   // `forked` runs when the store has refused a span as another history's.
@@ -37,9 +39,11 @@ class Inlet {
   Holding answer(const SpanQuestion& question);
   // What does not fit in memory is dropped, for the gateway or a peer to bring again.
   void take_live(const SpanQuestion& of, SharedBytes bytes);
-  void take(SpanPiece piece, Done done);
-  // What that node's door has on its way here. No peer is asked for it meanwhile.
-  void expect(const NodeName& door, std::set<Range> ranges);
+  void take(LivePut put, Done done);
+  // No pull asks a peer for the span while this replica is fetching it.
+  void take(const NodeName& door, const SpanOffer& offer, Done done);
+  // The store's file of that very span, or null.
+  std::shared_ptr<const File> file_of(const SpanId& span) const;
 
   // As sound sealed files, or expired.
   Runs sealed(const Holdings& holdings) const;
@@ -65,6 +69,8 @@ class Inlet {
 
   Duration now() const { return runtime_.now(); }
   void tell_store_what_comes();
+  void note_some_came(const SpanId& span, Holding holding);
+  Status note_no_room(const SpanId& span, const Status& error);
   Route route(const SpanQuestion& question);
   bool store_wants(const SpanId& span) const;
   Holding holding_in_store(const SpanId& span) const;
@@ -89,8 +95,8 @@ class Inlet {
   // The pool removes what the store has, or an operator discards. That must not come again.
   std::set<SpanId> pooled_;
   std::map<SpanId, Duration> failed_at_;
-  std::map<NodeName, std::pair<Duration, std::set<Range>>> expected_;  // and when each door said so
-  std::set<Range> asked_;  // the lacking ranges that gateways say they have
+  bool expects_some_ = false;  // as the store was last told
+  std::set<Range> asked_;      // the lacking ranges that gateways say they have
   // When a span found no room behind a gap, and where it began. Those further on would find none.
   std::optional<std::pair<Duration, Position>> full_;
   Duration sealed_at_ = Duration::min();
@@ -99,7 +105,6 @@ class Inlet {
 
   uint64_t live_bytes_ = 0;
   uint64_t sealed_bytes_ = 0;
-  uint64_t piece_bytes_ = 0;
   uint64_t adopted_seals_ = 0;
   uint64_t refused_spans_ = 0;
   std::optional<std::pair<Duration, Status>> last_refusal_;

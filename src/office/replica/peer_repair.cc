@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "store/lineage/history.h"
 
 namespace weir::office {
 namespace {
@@ -78,7 +79,11 @@ void PeerRepair::pull(const NodeName& peer, const Holdings& holdings) {
                  theirs = std::pair(holdings.era, holdings.applied)](const Status& status) {
     contradicting_.erase(peer);
     lacks_room_ = absl::IsResourceExhausted(status);
-    if (status.ok() || (lacks_room_ && !store_.earlier_gap())) level_with_.insert(peer);
+    // A pull leaves out what the replica is fetching by itself.
+    if ((status.ok() || (lacks_room_ && !store_.earlier_gap())) &&
+        store_.history().context().expected.empty()) {
+      level_with_.insert(peer);
+    }
     if (status.ok()) return static_cast<void>(needs_.erase(peer));
     failed_at_[peer] = runtime_.now();
     log::debug("copying {} from {}: {}", store_.source(), peer, message_of(status));

@@ -73,7 +73,7 @@ Replica::Replica(Node node, Calls& transfers, Disk disk, const ChainOptions& opt
               update_inlet();
               store_changed();
             }),
-      inlet_({node.environment, *store_, seal_files_, histories_}, folder_,
+      inlet_({node.environment, *store_, seal_files_, histories_, node.port, peers_}, folder_,
              [this] { heed_peers(); }),
       gateways_(self(), disk.memory.gateways, now()),
       seal_wait_(*store_, seal_files_, inlet_),

@@ -50,6 +50,7 @@ class Replica final : QuorumRead::Reader {
     SpanExchange& exchange;
     const RollCall& roll_call;
     Attester& attester;
+    transfer::Port& port;
   };
 
   struct Disk {

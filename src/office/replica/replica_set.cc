@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "gateway/span_item.h"
 #include "office/cluster/report_parts.h"
 #include "office/replica/chain_peers.h"
 #include "office/replica/old_copies.h"
@@ -113,18 +114,36 @@ void ReplicaSet::serve_doors(DoorCalls& calls) {
     for (const SpanQuestion& span : query.spans) holdings.push_back(replica->inlet().answer(span));
     respond(std::move(holdings));
   });
-  calls.pieces.serve<SpanPiece>([this](const NodeName& from, SpanPiece piece, auto respond) {
-    Replica* replica = wake(piece.source);
-    if (replica == nullptr) return respond(not_here(piece.source));
-    if (from != node_.environment.transport.self()) piece.path.clear();
-    replica->inlet().take(std::move(piece), std::move(respond));
+  calls.questions.serve<SpanOffer>([this](const NodeName& from, SpanOffer offer, auto respond) {
+    Replica* replica = wake(offer.source);
+    if (replica == nullptr) return respond(not_here(offer.source));
+    if (from != node_.environment.transport.self()) offer.path.clear();
+    replica->inlet().take(from, offer, std::move(respond));
   });
-  calls.pieces.serve<WindowPiece>([this](const NodeName& from, WindowPiece piece, auto respond) {
-    Replica* replica = find(piece.source);
-    if (replica == nullptr) return respond(not_here(piece.source));
-    if (from != node_.environment.transport.self()) piece.path.clear();
-    replica->window().read(std::move(piece), std::move(respond));
+  calls.live.serve<LivePut>([this](const NodeName&, LivePut put, auto respond) {
+    Replica* replica = wake(put.source);
+    if (replica == nullptr) return respond(not_here(put.source));
+    replica->inlet().take(std::move(put), std::move(respond));
   });
+  calls.questions.serve<WindowLink>(
+      [this](const NodeName& from, const WindowLink& wanted, auto respond) {
+        Replica* replica = find(wanted.source);
+        if (replica == nullptr || from != node_.environment.transport.self())
+          return respond(not_here(wanted.source));
+        replica->window().link(wanted, std::move(respond));
+      });
+  gateway::lend_spans(calls.port.lender(),
+                      [this](const NodeName&, const std::string& source, const SpanId& span,
+                             uint64_t) -> Result<transfer::Opener> {
+                        Replica* replica = find(source);
+                        if (replica == nullptr)
+                          return not_found("this node has no open copy of {}", source);
+                        if (auto file = replica->inlet().file_of(span))
+                          return transfer::opener_of(std::move(file));
+                        const std::optional<std::string> path = replica->window().path_of(span);
+                        if (!path) return not_found("that span is not kept as its plant sent it");
+                        return transfer::opener_of(node_.environment.fs, *path);
+                      });
 }
 
 void ReplicaSet::take_tidings(const NodeName& from, const std::string& message) {
@@ -132,10 +151,6 @@ void ReplicaSet::take_tidings(const NodeName& from, const std::string& message) 
   if (!tidings.ok()) return;
   for (GatewayNote& note : tidings->notes) {
     if (Replica* replica = find(note.source)) replica->take(from, std::move(note));
-  }
-  for (Coming& coming : tidings->coming) {
-    if (Replica* replica = find(coming.source))
-      replica->inlet().expect(from, std::move(coming.ranges));
   }
   for (const HeardFile& file : tidings->files) {
     const auto slot = slots_.find(file.source);

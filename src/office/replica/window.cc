@@ -106,21 +106,14 @@ Runs Window::runs() const {
   return *runs_;
 }
 
-void Window::read(WindowPiece piece, Callback<Result<std::string>> done) const {
-  std::optional<std::string> path = path_of(piece.span);
-  if (!path || piece.offset >= piece.span.size_bytes)
-    return done(not_found("that span is not kept as its plant sent it"));
+void Window::link(const WindowLink& wanted, Calls::Respond<WindowLink> done) const {
+  std::optional<std::string> path = path_of(wanted.span);
+  if (!path) return done(not_found("that span is not kept as its plant sent it"));
   environment_.runtime.offload(
       lane_,
-      [&fs = environment_.fs, path = *std::move(path),
-       piece = std::move(piece)]() -> Result<std::string> {
-        if (!piece.path.empty()) {
-          WEIR_TRY(fs.link(path, piece.path));
-          return std::string();
-        }
-        WEIR_ASSIGN(const auto file, fs.open(path, OpenMode::read));
-        return file->read(piece.offset,
-                          std::min(kPieceBytes, piece.span.size_bytes - piece.offset));
+      [&fs = environment_.fs, path = *std::move(path), to = wanted.path]() -> Result<Done> {
+        WEIR_TRY(fs.link(path, to));
+        return Done{};
       },
       std::move(done));
 }

@@ -30,10 +30,10 @@ class Window {
   void tick(const std::optional<Manifest>& newest, const Store& store);
 
   Runs runs() const;
-  void read(WindowPiece piece, Callback<Result<std::string>> done) const;
+  std::optional<std::string> path_of(const SpanId& span) const;
+  void link(const WindowLink& wanted, Calls::Respond<WindowLink> done) const;
 
  private:
-  std::optional<std::string> path_of(const SpanId& span) const;
   void remove(Files::iterator begin, Files::iterator end);
 
   Environment environment_;

@@ -15,7 +15,7 @@ class StatusBesideAStuckReplica : public testing::Test {
 
   // A replica that is cut off from a peer lacks the files that land there, and so can have two
   // gaps.
-  void run_and_note(std::set<Position>& second_gaps) {
+  void run_and_note() {
     for (int step = 0; step < 20; ++step) {
       world.run_for(5ms);
       for (const NodeName node : {"o1", "o3"}) {
@@ -31,8 +31,7 @@ class StatusBesideAStuckReplica : public testing::Test {
   // position that any node has shown.
   Position watch_for(Duration length) {
     Position shown;
-    std::set<Position> second_gaps;
-    for (Duration passed = 0s; passed < length; passed += 100ms, run_and_note(second_gaps)) {
+    for (Duration passed = 0s; passed < length; passed += 100ms, run_and_note()) {
       for (const NodeName& node : world.up()) {
         const ChainView chain = world.office(node).overview().chains.at(0);
         shown = std::max(shown, chain.applied);
@@ -58,11 +57,14 @@ class StatusBesideAStuckReplica : public testing::Test {
     EXPECT_EQ(chain.report.state, ChainState::repairing);
     EXPECT_EQ(chain.report.complete_through_ns, read.status.complete_through_ns);
     EXPECT_NEAR(to_seconds(chain.report.lag.value()), read.status.lag_s.value(), 2);
-    ASSERT_EQ(chain.report.gaps.size(), 1);
+    ASSERT_FALSE(chain.report.gaps.empty());
     EXPECT_EQ(chain.report.gaps[0].first, chain.applied + 1);
+    for (const GapReport& later : std::span(chain.report.gaps).subspan(1))
+      EXPECT_TRUE(second_gaps.contains(later.first));
   }
 
   World world{{}};
+  std::set<Position> second_gaps;  // where those have begun that a replica has really had
 };
 
 TEST_F(StatusBesideAStuckReplica, IsCurrentWhileTheOtherTwoAre) {
