@@ -155,6 +155,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [Measurements of release 0.1](release-0.1-figures.md)
 - [Timing release 0.2](release-timing.md)
 - [Timing release 0.4](release-0.4-timing.md)
+- [The figures of releases 0.4.0 and 0.4.1](release-0.4-figures.md)
 - [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
 - [What the simulator found before 0.4.0](release-check-0.4.md)
 

@@ -160,7 +160,7 @@ One machine is full before the readers begin, and four cores a node were too few
 
 ### The answer: the readers are served, but too slowly with a node lost
 
-[Performance](../docs/reference/performance.md#a-thousand-sites) has the two runs, which had d45c30a3 and 107c40f6. While all nodes were up, no query failed, where thousands had before, and a reader's median fell from 10 s to about 40 ms.
+[Performance](release-0.4-figures.md#a-thousand-sites) has the two runs, which had d45c30a3 and 107c40f6. While all nodes were up, no query failed, where thousands had before, and a reader's median fell from 10 s to about 40 ms.
 
 In the first run, the host withheld over half of one node's time. Of 230 refusals that were printed, 202 named that node, and 27 said that all workers were busy.
 A query over all chains needs those that the slow node shared with the dead one. So that run had two faults, and I ran it again with that machine replaced.

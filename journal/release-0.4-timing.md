@@ -1,7 +1,7 @@
 # Timing release 0.4
 
 84efd57e and 1b5ef562 (release 0.3) ran in turn on a fresh 32-core AMD EPYC VM, with no warm-up. Both used the newer scripts, with `WEIR_BINARY`.
-Their figures are in the performance page at 4d5cd1a4, and [today's page](../docs/reference/performance.md) has those of [the last timing](#the-last-timing). Every check of rows and answers passed.
+Their figures are in the performance page at 4d5cd1a4, and [today's page](release-0.4-figures.md) has those of [the last timing](#the-last-timing). Every check of rows and answers passed.
 
 | Script | Runs | Beside it |
 |---|---|---|
