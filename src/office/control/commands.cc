@@ -98,10 +98,7 @@ class Planner {
   }
 
  private:
-  std::string argument(const std::string& name) const {
-    const auto found = command_.arguments.find(name);
-    return found == command_.arguments.end() ? "" : found->second;
-  }
+  std::string argument(const std::string& name) const { return command_.argument(name); }
 
   Result<SourceRecord*> edit_source() {
     const std::string name = argument("source");

@@ -16,6 +16,11 @@ struct OfficeCommand {
   std::string actor;
   SensorEdits sensors;
 
+  // Empty if it was not given.
+  std::string argument(const std::string& name) const {
+    const auto found = arguments.find(name);
+    return found == arguments.end() ? "" : found->second;
+  }
   bool revokes_key() const { return verb == "revoke-key" || verb == "retire-key"; }
   bool revokes() const { return revokes_key() || (verb == "token" && !token); }
 };

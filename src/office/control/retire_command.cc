@@ -1,12 +1,13 @@
 #include "office/control/retire_command.h"
 
+#include "office/control/ruling_replicas.h"
+
 namespace weir::office {
 
 Result<std::string> retire_source(const std::string& name, const std::string& reason,
                                   bool accepts_loss, const Witnesses& witnesses,
                                   SourceRecord& source) {
   Retirement retirement{witnesses.front()->position, witnesses.front()->position, true};
-  std::optional<int64_t> through_ns;
   bool has_left_out = false;
   for (const ReplicaReport* witness : witnesses) {
     const ChainProgress& chain = witness->chain;
@@ -17,7 +18,6 @@ Result<std::string> retire_source(const std::string& name, const std::string& re
     }
     has_left_out |= !witness->left_out.empty();
     retirement.newest = std::max(retirement.newest, chain.newest);
-    through_ns = std::max(through_ns, chain.complete_through_ns);
   }
   if (has_left_out && !accepts_loss) {
     return refused(
@@ -34,6 +34,7 @@ Result<std::string> retire_source(const std::string& name, const std::string& re
         name, retirement.newest, retirement.applied);
   }
   source.retirement = retirement;
+  const std::optional<int64_t> through_ns = complete_through_among(witnesses);
   return fmt::format("{} is retired, having delivered {}{}: {}", name,
                      through_ns ? "through " + format_wall(*through_ns) : "through no known time",
                      has_loss ? ", accepting lost-end" : "", reason);

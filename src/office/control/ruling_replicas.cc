@@ -20,4 +20,11 @@ std::vector<const ReplicaReport*> ruling_replicas(const std::string& source,
   return reports;
 }
 
+std::optional<int64_t> complete_through_among(const std::vector<const ReplicaReport*>& reports) {
+  const auto standing = [](const ReplicaReport* one) {
+    return std::pair(one->holdings.era, one->chain.complete_through_ns);
+  };
+  return std::ranges::max(reports, {}, standing)->chain.complete_through_ns;
+}
+
 }  // namespace weir::office

@@ -12,4 +12,8 @@ namespace weir::office {
 std::vector<const ReplicaReport*> ruling_replicas(const std::string& source,
                                                   const Placement& placement, const Roster& roster);
 
+// The latest `complete_through` of those in the newest era. One that has not come to a break still
+// gives the time which the ruling took back.
+std::optional<int64_t> complete_through_among(const std::vector<const ReplicaReport*>& reports);
+
 }  // namespace weir::office

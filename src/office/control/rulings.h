@@ -11,6 +11,9 @@ namespace weir::office {
 // The reports of the replicas that a ruling goes by (ruling_replicas.h), which agree on a position.
 using Witnesses = std::vector<const ReplicaReport*>;
 
+// A running plant's head takes no longer than this to reach the directory's leader.
+constexpr Duration kHeadIsCurrentFor = 3s;
+
 // Each says what it did, for the audit trail.
 Result<std::string> rule_new_lineage(const OfficeCommand& command, const Witnesses& witnesses,
                                      int64_t wall_ns, SourceRecord& source);
@@ -20,6 +23,9 @@ Result<std::string> rule_admission(const OfficeCommand& command, const Witnesses
                                    int64_t wall_ns, SourceRecord& source);
 Result<std::string> rule_discard(const OfficeCommand& command, const Witnesses& witnesses,
                                  SourceRecord& source);
+
+// The chain takes no more of these epochs, but for the newest one of `chosen`.
+void retire_epochs(std::span<const uint64_t> epochs, const Descent& chosen, SourceRecord& source);
 
 // The record with its due admission pending or, if that has nothing to show, without it. Empty if
 // the witnesses cannot tell yet.
