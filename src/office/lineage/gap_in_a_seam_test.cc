@@ -23,7 +23,7 @@ class GapInASeam : public testing::TestWithParam<Kind> {
 
   uint64_t value_at(int64_t time) const { return node.table().at({"valve", time}).bits; }
 
-  World world;
+  test_store::World world;
   Node node{world, "a"};
   SourceRecord source;
 };
