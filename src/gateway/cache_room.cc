@@ -29,7 +29,8 @@ Worth worth_of(const Chain& chain, const SpanId& span, bool has_gap, bool takes_
   const bool is_only_held =
       (takes_resend || chain.plant().has_tail()) && span.range.last <= chain.plant().window_after();
   if (chain.is_delivered(span)) {
-    if (!is_in_window) return Worth::delivered;
+    // The rest of a resend cannot be had from the office, as this can.
+    if (!is_in_window || (is_only_held && takes_resend)) return Worth::delivered;
     if (is_only_held) return Worth::cancelling;
     return has_gap ? Worth::needed : Worth::cancelling;
   }
@@ -78,7 +79,7 @@ std::vector<Victim> sealed_victims(Chains& chains, Worth worth, uint64_t bytes) 
   std::vector<Victim> victims;
   for (auto& [source, chain] : chains) {
     const bool has_gap = chain.has_gap();
-    const bool takes_resend = chain.resent_bytes() > 0;
+    const bool takes_resend = chain.resent_bytes() > 0 || chain.awaits_resend();
     Duration age = Duration::max();
     uint64_t found = 0;
     for (const auto& [span, entry] : chain.cache().sealed.spans()) {
@@ -145,12 +146,14 @@ Losses make_room(Chains& chains, const EngineOptions& options, const DiskSpace& 
   uint64_t cached = 0;
   uint64_t unsaved = 0;
   uint64_t resent = 0;
+  uint64_t awaited = 0;
   for (auto& [source, chain] : chains) {
     for (Courier& courier : chain.couriers()) count(courier, courier.settle_doubt(), losses);
     expire(chain, options.keep);
     cached += chain.cache().sealed.bytes() + chain.cache().live.disk_bytes();
     if (!options.is_in_office()) unsaved += chain.cache().live.memory_bytes();
     resent += chain.resent_bytes();
+    if (chain.awaits_resend()) awaited += chain.solving().missing_bytes.value_or(0);
     if (!options.is_in_office()) continue;
     const uint64_t disk_allows = is_nearly_full(disk) ? kWaitingBytesOnAFullDisk : UINT64_MAX;
     drop_newest_waiting(chain, std::min(options.spool_bytes_max, disk_allows), losses);
@@ -166,10 +169,11 @@ Losses make_room(Chains& chains, const EngineOptions& options, const DiskSpace& 
       freed += drop_oldest(live_victims(chains, worth), worth, excess - freed, losses);
   };
   // Whatever else needs the disk stops at the reserve, so delivered spans make way before that.
-  // Live spans that are still in memory would take the room at once, so they count here.
+  // Live spans that are still in memory would take the room at once, so they count here. So
+  // does the rest of a resend, which may come faster than room is made, and for the last time.
   const uint64_t reserve = reserve_of(disk);
   free_up(Worth::delivered, cached + unsaved,
-          options.is_in_office() ? reserve : reserve + reserve / 2 + unsaved);
+          options.is_in_office() ? reserve : reserve + reserve / 2 + unsaved + awaited);
   // A resend comes faster than a WAN takes it, into a cache that is full. It must not open the next
   // gap, so it may go beyond the bound.
   for (const Worth worth :

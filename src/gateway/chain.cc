@@ -115,6 +115,15 @@ bool Chain::is_resent(const SpanId& span) const {
          !is_delivered(span);
 }
 
+bool Chain::awaits_resend() const {
+  const Range resent = plant_.resent(runtime_.now());
+  const auto lacks_some = [&](const Courier& courier) {
+    return courier.stock() != nullptr && !courier.stock()->rows.covers(resent);
+  };
+  return !options_.is_in_office() && resent.after < resent.last &&
+         std::ranges::any_of(couriers_, lacks_some);
+}
+
 uint64_t Chain::resent_bytes() const {
   uint64_t bytes = 0;
   const Position end = plant_.resent(runtime_.now()).last;

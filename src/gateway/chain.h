@@ -80,6 +80,8 @@ class Chain {
   // Whether a resend has brought it, and it is still on its way.
   bool is_resent(const SpanId& span) const;
   uint64_t resent_bytes() const;
+  // Whether an office still lacks a part of what the plant has been asked to send again.
+  bool awaits_resend() const;
   // If every office has retired the chain: how old its last data is.
   std::optional<Duration> retired_for() const;
   // Empty if no file has come since the start.
