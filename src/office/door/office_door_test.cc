@@ -58,10 +58,10 @@ TEST_P(AtTheDoorWithoutCompaction, OnASlowNetworkEachReplicaGetsEachByteOnce) {
   world_.network.tap = [&](std::string_view channel, const std::string& message) {
     if (channel == "office-pieces" || channel == "span-chunks") sent_bytes += message.size();
   };
-  const std::vector<SpanPtr> spans = put_a_backlog();
+  const std::vector<SpanPtr> spans = put_a_backlog(50s);
   EXPECT_TRUE(world_.eventually([&] { return copies_of(spans.back()) == 3; }));
-  // Longer than a replica waits before it pulls what a peer has.
-  ASSERT_GT(world_.scheduler.now() - began_, 5s);
+  // Twice as long as a replica waits before it pulls what a peer has.
+  ASSERT_GT(world_.scheduler.now() - began_, 10s);
   uint64_t span_bytes = 0;
   for (const SpanPtr& span : spans) span_bytes += span->size_bytes();
   EXPECT_LT(sent_bytes, 2 * span_bytes * 1.01);

@@ -39,10 +39,11 @@ class AtTheDoor : public testing::Test {
     EXPECT_TRUE(publish_file(world_.machine("o1").disk, path, **span->bytes()).ok());
     return path;
   }
-  // Puts about 20 MB at once. Gives their spans, once two replicas have them all.
-  std::vector<SpanPtr> put_a_backlog() {
+  // Puts about 1 MB for each second `written`, at once. Gives their spans, once two replicas have
+  // them all.
+  std::vector<SpanPtr> put_a_backlog(Duration written = 18s) {
     world_.plant().rows_per_tick = 10'000;
-    world_.run_for(18s);
+    world_.run_for(written);
     world_.plant().idle = true;
     const std::vector<SpanPtr> spans = seals();
     began_ = world_.scheduler.now();

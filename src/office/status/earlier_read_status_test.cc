@@ -49,7 +49,10 @@ class StatusBesideAStuckReplica : public testing::Test {
   }
 
   void expect_status_like_a_read_on(const NodeName& node) {
-    const Position shown = watch_for(10s);
+    Position shown = watch_for(10s);
+    // Files that land here reach every replica, so only one gap may be left.
+    world.link().divert = [this](const SharedBytes& file) { world.deliver(file, "o2"); };
+    shown = std::max(shown, watch_for(3s));
     const ChainView chain = world.chain();
     const PinnedSource read = world.read_on(node).value();
     EXPECT_EQ(shown, read.snapshot->position());
@@ -57,10 +60,8 @@ class StatusBesideAStuckReplica : public testing::Test {
     EXPECT_EQ(chain.report.state, ChainState::repairing);
     EXPECT_EQ(chain.report.complete_through_ns, read.status.complete_through_ns);
     EXPECT_NEAR(to_seconds(chain.report.lag.value()), read.status.lag_s.value(), 2);
-    ASSERT_FALSE(chain.report.gaps.empty());
+    ASSERT_EQ(chain.report.gaps.size(), 1);
     EXPECT_EQ(chain.report.gaps[0].first, chain.applied + 1);
-    for (const GapReport& later : std::span(chain.report.gaps).subspan(1))
-      EXPECT_TRUE(second_gaps.contains(later.first));
   }
 
   World world{{}};
