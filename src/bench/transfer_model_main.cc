@@ -2,7 +2,7 @@
 // time (journal/one-transfer.md). The fetchers and spreaders are real. Doors, stores and machines
 // are not, and nothing costs processor time.
 //
-//   transfer_model NODES [healthy|slow|lost] [rush|sweeps] [SEED]
+//   transfer_model NODES [healthy|slow|lost] [rush|measured|sweeps] [SEED] [DESIGN]
 
 #include <absl/strings/numbers.h>
 
@@ -20,17 +20,23 @@ namespace {
 constexpr size_t kChains = 14;
 constexpr size_t kSpans = 478;
 constexpr uint64_t kSpanBytes = 20'000'000;
-constexpr Duration kOnTheLink = 79s;
 constexpr Duration kCheckTakes = 60ms;
 constexpr Duration kStoringTakes = 150ms;
 constexpr Duration kReportEvery = 100ms;
 constexpr Duration kLostAt = 60s;
 constexpr Duration kLossNoticedAfter = 2s;
 
+// When each share of a backlog is solved. It rises evenly in between.
+using Course = std::vector<std::pair<double, Duration>>;
+const std::map<std::string, Course> kCourses{
+    {"rush", {{0, 0s}, {0.55, 79s}, {1, 88s}}},
+    {"measured", {{0, 0s}, {0.5, 66s}, {0.85, 83s}, {1, 85500ms}}},
+    {"sweeps", {{0, 0s}, {0.85, 79s}, {1, 82s}}}};
+
 struct Case {
   size_t nodes = 21;
   std::string fault = "healthy";
-  bool has_rush = true;  // 55% is solved when the last packet comes, and not 85%
+  Course course = kCourses.at("measured");
   uint64_t seed = 1;
 };
 
@@ -49,11 +55,16 @@ class Model {
   Model(const Case& shape, const Design& design) : shape_(shape), design_(design) {
     ports_.connection_rate = 80e6;
     ports_.pair_rate = shape.nodes > 6 ? 170e6 : TestPorts::kUncapped;
-    const double port = shape.nodes > 6 ? 280e6 : 1150e6;
     const auto usual = [&] { return static_cast<double>(scheduler_.below(12)) / 100; };
     for (size_t node = 0; node < shape.nodes; ++node) {
-      ports_[name_of(node)] = {.in = port, .out = port, .withheld = usual()};
-      fetchers_.emplace_back(machine_);
+      // A small machine's network is a tunnel on its own cores, so what it sends costs it intake.
+      const double tunnel = 520e6 + 2e6 * static_cast<double>(scheduler_.below(70));
+      ports_[name_of(node)] = shape.nodes > 6 ? TestPorts::Machine{.both = tunnel}
+                                              : TestPorts::Machine{.in = 1150e6, .out = 1150e6};
+      ports_[name_of(node)].withheld = usual();
+      ports_[name_of(node)].lend = [&fetcher = fetchers_.emplace_back(machine_)](const Ask& ask) {
+        return ask.can_wait && fetcher.is_behind() ? absl::AbortedError("it is behind") : ok();
+      };
     }
     for (size_t number = 0; number < kChains; ++number) {
       Chain& chain = chains_.emplace_back(fmt::format("s{}", number));
@@ -71,6 +82,8 @@ class Model {
     if (shape.fault == "slow") {
       ports_[name_of(0)].withheld = 0.34;
       ports_[name_of(1)].withheld = 0.24;
+      if (shape.nodes > 6) ports_[name_of(7)].withheld = 0.31;
+      if (shape.nodes > 6) ports_[name_of(13)].withheld = 0.17;
       ports_["s5"].withheld = 0.28;
     }
     if (shape.fault == "lost") scheduler_.at(kLostAt, [this] { ports_["o0"].is_lost = true; });
@@ -89,7 +102,7 @@ class Model {
       whole_s = std::max(whole_s, to_seconds(chain.whole_at));
     }
     std::ranges::sort(current_s);
-    fmt::print("| {} | {:.0f} | {:.0f} | {:.0f} | {:.0f} |\n", design_.name, current_s[kChains / 2],
+    fmt::print("| {} | {:.1f} | {:.1f} | {:.1f} | {:.0f} |\n", design_.name, current_s[kChains / 2],
                current_s[kChains - 2], current_s.back(), whole_s);
   }
 
@@ -123,12 +136,14 @@ class Model {
   }
 
   void solve(Chain& chain) {
-    const size_t early = kSpans * (shape_.has_rush ? 55 : 85) / 100;
-    const Duration rush = shape_.has_rush ? 9s : 3s;
     const size_t first = scheduler_.below(kSpans);
     for (size_t count = 1; count <= kSpans; ++count) {
-      const Duration at = count <= early ? kOnTheLink * count / early
-                                         : kOnTheLink + rush * (count - early) / (kSpans - early);
+      const double share = static_cast<double>(count) / kSpans;
+      const auto to =
+          std::ranges::lower_bound(shape_.course, share, {}, &Course::value_type::first);
+      const auto& [share_before, from] = *std::prev(to);
+      const Duration at = from + from_seconds(to_seconds(to->second - from) *
+                                              (share - share_before) / (to->first - share_before));
       scheduler_.at(at, [this, &chain, span = (first + count) % kSpans] {
         chain.waiting.insert(span);
         offer_more(chain);
@@ -139,7 +154,8 @@ class Model {
   Fetcher::Fetch fetch(size_t node, const std::string& group, size_t span,
                        std::vector<Holder> holders, Callback<Status> done) {
     return fetchers_[node].fetch({group, span, std::to_string(span), std::move(holders),
-                                  std::make_shared<Sink>(disk_, "", kSpanBytes, "lane")},
+                                  std::make_shared<Sink>(disk_, "", kSpanBytes, "lane"),
+                                  Urgency::needed, group.starts_with("gateway")},
                                  std::move(done));
   }
 
@@ -267,11 +283,13 @@ weir::Status weir::run_benchmark(const std::vector<std::string>& arguments) {
   using enum Design::Third;
   transfer::Case shape;
   if (arguments.empty() || !absl::SimpleAtoi(arguments[0], &shape.nodes) || shape.nodes < 3 ||
+      (arguments.size() > 2 && !transfer::kCourses.contains(arguments[2])) ||
       (arguments.size() > 3 && !absl::SimpleAtoi(arguments[3], &shape.seed))) {
-    return invalid("usage: transfer_model NODES [healthy|slow|lost] [rush|sweeps] [SEED]");
+    return invalid(
+        "usage: transfer_model NODES [healthy|slow|lost] [rush|measured|sweeps] [SEED] [DESIGN]");
   }
   if (arguments.size() > 1) shape.fault = arguments[1];
-  shape.has_rush = arguments.size() < 3 || arguments[2] == "rush";
+  if (arguments.size() > 2) shape.course = transfer::kCourses.at(arguments[2]);
   fmt::print("| Design | Half | 90% | The last | Third copies |\n|---|---|---|---|---|\n");
   for (const Design& design : {
            Design{"One door, a fixed second, 7 spans under way", 1, later, 7},
@@ -283,7 +301,8 @@ weir::Status weir::run_benchmark(const std::vector<std::string>& arguments) {
            Design{"Three doors, the laggard yields", 3, spare},
            Design{"The gateway's cache is the second copy", 2, spare, 32, 1},
        }) {
-    transfer::Model(shape, design).run();
+    if (arguments.size() < 5 || std::string_view(design.name).starts_with(arguments[4]))
+      transfer::Model(shape, design).run();
   }
   return ok();
 }

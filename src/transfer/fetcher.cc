@@ -8,18 +8,21 @@
 namespace weir::transfer {
 namespace {
 
-// Each piece has a connection to itself. Bonded ports and tunnels give a connection one of their
-// paths, and TCP shares a port by connections, so these also weigh the needed against the spare.
-constexpr size_t kNeededPiecesMax = 8;
-constexpr size_t kSparePiecesMax = 2;
-// A port that keeps up has few pieces under way. With this many, it takes only two spare ones in
-// all.
-constexpr size_t kCrowdedPieces = 12;
+// From one holder. Each piece has a connection to itself, and bonded ports and tunnels give a
+// connection only one of their paths.
+constexpr size_t kPathPiecesMax = 8;
+// With this many items of a needed group waiting, the node is behind.
+constexpr size_t kPiledItems = 2;
+// The rush at the end of a catch-up is shorter. A copy of years must not stop all spare work.
+constexpr Duration kBehindForMax = 2min;
+constexpr Duration kBehindAnewAfter = 10s;
+// A holder that has put a piece off is left alone for this long.
+constexpr Duration kPutOffFor = 200ms;
 // Spare pieces aim at a shorter queue, so they give way to needed ones where both share one.
 constexpr Duration kNeededQueue = 50ms;
 constexpr Duration kSpareQueue = 30ms;
 // Of one group, with those that wait for the disk.
-constexpr size_t kGroupPiecesMax = 3 * kNeededPiecesMax;
+constexpr size_t kGroupPiecesMax = 3 * kPathPiecesMax;
 // How far a group looks past items whose holders have no room.
 constexpr size_t kLookAheadMax = 64;
 
@@ -28,7 +31,7 @@ constexpr Duration kPatienceMin = 1s;
 constexpr int kPatienceTimes = 3;
 // A late piece may still come, and so show that its path is only slow.
 constexpr Duration kLateKeptFor = 30s;
-constexpr size_t kLatePiecesMax = 2 * kNeededPiecesMax;
+constexpr size_t kLatePiecesMax = 2 * kPathPiecesMax;
 constexpr Duration kPauseAfterFailure = 200ms;
 constexpr Duration kIdlePathKeptFor = 10s;
 
@@ -37,14 +40,14 @@ constexpr Duration kIdlePathKeptFor = 10s;
 // The way to one holder.
 struct Fetcher::Path {
   Holder holder;
-  std::array<Pace, 2> paces{Pace(kNeededPiecesMax, kNeededQueue),
-                            Pace(kSparePiecesMax, kSpareQueue)};
+  std::array<Pace, 2> paces{Pace(kPathPiecesMax, kNeededQueue), Pace(kPathPiecesMax, kSpareQueue)};
   Duration slowest{};  // of the recent pieces
   Duration heard_at = Duration::min();
   Duration used_at{};
   // While this is set, only one small piece at a time tries the path.
   std::optional<Duration> silent_since;
   Duration paused_until = Duration::min();
+  Duration put_off_until = Duration::min();
   Duration free_at = Duration::min();  // under a limit
   Status failure;
   size_t late_pieces = 0;
@@ -58,6 +61,7 @@ struct Fetcher::Path {
 struct Fetcher::Group {
   std::multimap<uint64_t, Job*> jobs;
   Urgency urgency = Urgency::needed;
+  bool is_from_afar = false;
   uint64_t turn = 0;  // when it last asked
   size_t pieces = 0;  // that are not late
 };
@@ -130,6 +134,8 @@ Fetcher::Fetch Fetcher::fetch(Want want, Callback<Status> done) {
   Job& job = *fetch.job_;
   std::shared_ptr<Group>& group = groups_[job.want.group];
   if (!group) group = std::make_shared<Group>();
+  group->urgency = job.want.urgency;
+  group->is_from_afar = job.want.is_from_afar;
   job.group = group;
   job.place = group->jobs.emplace(job.want.order, &job);
   job.began = runtime_.now();
@@ -199,27 +205,51 @@ uint64_t Fetcher::room_on(const Path& path, Urgency urgency) const {
   return std::min(room, std::max(tick_bytes, Pace::kPieceBytesMin));
 }
 
+bool Fetcher::has_a_pile() const {
+  return std::ranges::any_of(groups_, [](const auto& named) {
+    const Group& group = *named.second;
+    return group.urgency == Urgency::needed && !group.is_from_afar &&
+           group.jobs.size() >= kPiledItems;
+  });
+}
+
+bool Fetcher::is_behind() const {
+  const Duration now = runtime_.now();
+  return has_a_pile() && (piled_at_ < now - kBehindAnewAfter || piled_since_ > now - kBehindForMax);
+}
+
 // Asks for one piece, if it can.
 bool Fetcher::ask_for(Group& group) {
-  const auto is_needed = [](const auto& one) { return one.second->urgency == Urgency::needed; };
-  if (group.pieces >= kGroupPiecesMax ||
-      (group.urgency == Urgency::spare && spare_pieces_ >= kSparePiecesMax &&
-       pieces_ >= kCrowdedPieces && std::ranges::any_of(groups_, is_needed))) {
-    return false;
+  const bool can_wait = group.urgency == Urgency::spare;
+  if (group.pieces >= kGroupPiecesMax) return false;
+  if (can_wait) {
+    const auto on_the_way = [this](Urgency urgency) -> size_t {
+      return std::ranges::count_if(flights_, [urgency](const Flight& one) {
+        return one.urgency == urgency && one.state == Flight::State::on_the_way;
+      });
+    };
+    // TCP shares a port by connections. So beside needed pieces, the spare ones get only what those
+    // leave of one path's connections, and at least one.
+    const size_t needed = on_the_way(Urgency::needed);
+    const size_t spare = on_the_way(Urgency::spare);
+    if (is_behind() || (needed > 0 && spare > 0 && needed + spare >= kPathPiecesMax)) return false;
   }
+  const Duration now = runtime_.now();
+  const auto room_for = [&](const Path& path) {
+    return can_wait && now < path.put_off_until ? 0 : room_on(path, group.urgency);
+  };
   const auto rank = [&](const std::shared_ptr<Path>& path) {
-    return std::tuple(room_on(*path, group.urgency) == 0, path->silent_since.has_value(),
-                      path->pieces());
+    return std::tuple(room_for(*path) == 0, path->silent_since.has_value(), path->pieces());
   };
   size_t looked = 0;
   for (const auto& [order, job] : group.jobs) {
     if (++looked > kLookAheadMax) break;
     if (job->paths.empty()) continue;
     const std::shared_ptr<Path>& path = *std::ranges::min_element(job->paths, {}, rank);
-    const uint64_t room = room_on(*path, group.urgency);
+    const uint64_t room = room_for(*path);
     const Extent unasked = room == 0 ? Extent{} : job->first_unasked();
     if (unasked.bytes == 0) continue;
-    ask(*job, path, {unasked.offset, std::min(room, unasked.bytes)});
+    ask(*job, path, {unasked.offset, std::min(path->holder.carrier->fit(room), unasked.bytes)});
     return true;
   }
   return false;
@@ -230,8 +260,6 @@ void Fetcher::ask(Job& job, const std::shared_ptr<Path>& path, Extent extent) {
   Group& group = *job.group;
   group.turn = ++turns_;
   ++group.pieces;
-  ++pieces_;
-  spare_pieces_ += group.urgency == Urgency::spare ? 1 : 0;
   path->used_at = now;
   if (bytes_per_s_max_) {
     path->free_at = std::max(path->free_at, now) + from_seconds(static_cast<double>(extent.bytes) /
@@ -242,9 +270,9 @@ void Fetcher::ask(Job& job, const std::shared_ptr<Path>& path, Extent extent) {
       {&job, job.group, path, group.urgency, path->pace(group.urgency).begin(extent.bytes, now)});
   flight->is_trial = path->silent_since.has_value();
   if (!flight->is_trial) job.asked[extent.offset] = extent.end();
-  flight->piece =
-      std::make_shared<Piece>(runtime_, Ask{job.want.item, extent}, job.want.sink,
-                              [this, flight](const Outcome& outcome) { ended(flight, outcome); });
+  flight->piece = std::make_shared<Piece>(
+      runtime_, Ask{job.want.item, extent, group.urgency == Urgency::spare}, job.want.sink,
+      [this, flight](const Outcome& outcome) { ended(flight, outcome); });
   path->holder.carrier->carry(path->holder.name, flight->piece);
 }
 
@@ -269,7 +297,9 @@ void Fetcher::ended(Flights::iterator flight, const Outcome& outcome) {
     path->paused_until = now + kPauseAfterFailure;
     path->failure = outcome.status;
   }
-  if (job != nullptr && outcome.is_refusal) {
+  if (outcome.is_refusal && flight->piece->ask().can_wait && absl::IsAborted(outcome.status)) {
+    path->put_off_until = now + kPutOffFor;
+  } else if (job != nullptr && outcome.is_refusal) {
     job->refusals[path->holder.name] = outcome.status;
     std::erase(job->paths, path);
   }
@@ -282,8 +312,6 @@ void Fetcher::ended(Flights::iterator flight, const Outcome& outcome) {
 void Fetcher::stand_down(Flight& flight) {
   if (flight.state != Flight::State::on_the_way) return;
   flight.path->pace(flight.urgency).release(flight.ticket);
-  --pieces_;
-  spare_pieces_ -= flight.urgency == Urgency::spare ? 1 : 0;
   flight.state = Flight::State::at_the_disk;
 }
 
@@ -332,8 +360,9 @@ void Fetcher::watch_flights() {
 
 void Fetcher::tick() {
   watch_flights();
-  // A job's `done` may end any other, so each is found anew.
   const Duration now = runtime_.now();
+  if (has_a_pile() && std::exchange(piled_at_, now) < now - kBehindAnewAfter) piled_since_ = now;
+  // A job's `done` may end any other, so each is found anew.
   std::vector<std::pair<std::shared_ptr<Group>, uint64_t>> orders;
   for (const auto& [name, group] : groups_) {
     for (const auto& [order, job] : group->jobs) {
@@ -367,7 +396,11 @@ std::optional<Status> Fetcher::verdict_on(const Job& job) const {
   if (!job.paths.empty()) return unavailable("{}", message_of(job.paths.front()->failure));
   // What is under way may yet make it whole.
   if (!job.asked.empty()) return std::nullopt;
-  return job.refusals.empty() ? not_found("no holder has it") : job.refusals.begin()->second;
+  Status why = not_found("no holder has it");
+  for (const auto& [holder, refusal] : job.refusals) {
+    if (absl::IsNotFound(why)) why = refusal;
+  }
+  return why;
 }
 
 void Fetcher::judge(Job& job) {

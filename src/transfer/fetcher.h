@@ -20,7 +20,7 @@ struct Holder {
 
 enum class Urgency : uint8_t {
   needed,  // somebody waits for it
-  spare,   // it takes what the others leave, but never stands still
+  spare,   // it waits while this node or the holder is behind
 };
 
 struct Want {
@@ -31,6 +31,9 @@ struct Want {
   std::string item;
   std::vector<Holder> holders;
   std::shared_ptr<Sink> sink;
+  Urgency urgency = Urgency::needed;  // of its whole group, from now on
+  // Through a WAN. If such items wait, that does not show that this node's port is short.
+  bool is_from_afar = false;
 };
 
 // Lives on the loop, and must outlive its fetches.
@@ -63,13 +66,16 @@ class Fetcher {
   ~Fetcher();
 
   // `done` runs once the sink is whole or has failed, or each holder has refused or is gone. That
-  // is never before this returns.
+  // is never before this returns. It gets `not_found` only if no holder has given another reason.
   [[nodiscard]] Fetch fetch(Want want, Callback<Status> done);
-  // A group is `needed` until this is called, and again once it has had no fetch.
+  // For the fetches that the group has now.
   void set_urgency(const std::string& group, Urgency urgency);
   // For each holder, while something else needs most of the port.
   void limit(std::optional<double> bytes_per_s) { bytes_per_s_max_ = bytes_per_s; }
 
+  // Whether needed items pile up, as they do when this node's port is the limit. That is true for
+  // at most two minutes on end.
+  bool is_behind() const;
   // Running totals. The second is of pieces that were late, and so may have come twice.
   uint64_t fetched_bytes() const { return fetched_bytes_; }
   uint64_t late_bytes() const { return late_bytes_; }
@@ -84,6 +90,7 @@ class Fetcher {
   void set_holders(Job& job, const std::vector<Holder>& holders);
   void advance_soon();
   void advance();
+  bool has_a_pile() const;
   bool ask_for(Group& group);
   uint64_t room_on(const Path& path, Urgency urgency) const;
   void ask(Job& job, const std::shared_ptr<Path>& path, Extent extent);
@@ -100,8 +107,9 @@ class Fetcher {
   std::map<std::string, std::shared_ptr<Path>> paths_;
   std::map<std::string, std::shared_ptr<Group>> groups_;
   Flights flights_;
-  size_t pieces_ = 0;        // that take room on their paths
-  size_t spare_pieces_ = 0;  // of those
+  // The first and the last tick of a spell in which needed items have piled up.
+  Duration piled_since_ = Duration::min();
+  Duration piled_at_ = Duration::min();
   uint64_t turns_ = 0;
   std::optional<double> bytes_per_s_max_;
   uint64_t fetched_bytes_ = 0;

@@ -147,6 +147,35 @@ TEST_P(Fetching, DelaysThatScatterWidelyAreNotTakenForAFullQueue) {
   EXPECT_EQ(a_.asked_bytes + b_.asked_bytes, 20'000'000);
 }
 
+TEST_P(Fetching, ASpareItemWaitsWhileNeededOnesPileUpButNotForEver) {
+  for (const char* item : {"/1", "/2", "/spare"}) give({&a_}, item, 100'000);
+  r_.machine.block("hanging", 1h);
+  for (const char* item : {"/1", "/2"}) fetch(item, {"a"}, "hanging");
+  const Errand& spare = fetch("/spare", {"a"});
+  r_.port->fetcher().set_urgency("g", Urgency::spare);
+  scheduler_.run_for(110s);
+  EXPECT_EQ(spare.sink->written_bytes(), 0);
+  EXPECT_EQ(outcome_of(spare, 11s), ok());
+}
+
+TEST_P(Fetching, AHolderThatIsBehindPutsOffOnlyWhatCanWait) {
+  for (const char* item : {"/needed", "/spare"}) give({&a_}, item, 100'000);
+  b_.crash();
+  std::vector<Fetcher::Fetch> pile;
+  for (const char* item : {"/1", "/2"}) {
+    const auto sink = std::make_shared<Sink>(a_.machine.disk, item, 1000, "pile");
+    pile.push_back(
+        a_.port->fetcher().fetch({"pile", 0, item, {a_.port->peer("b")}, sink}, [](auto&&) {}));
+  }
+  const Errand& spare = fetch("/spare", {"a"}, "spare");
+  r_.port->fetcher().set_urgency("spare", Urgency::spare);
+  EXPECT_EQ(outcome_of(fetch("/needed", {"a"}), 100ms), ok());
+  scheduler_.run_for(5s);
+  EXPECT_EQ(spare.sink->written_bytes(), 0);
+  pile.clear();
+  EXPECT_EQ(outcome_of(spare, 1s), ok());
+}
+
 TEST_P(Fetching, AllArrivesThroughLossesRepeatsRestartsAndPauses) {
   network_.faults = {.loss = 0.1, .duplication = 0.1, .reordering = 0.2};
   for (int number = 0; number < 20; ++number)

@@ -17,6 +17,7 @@ Result<Opener> Lender::find(const std::string& asker, const Ask& ask) const {
       ask.extent.bytes > kPieceBytesMax || ask.extent.offset > INT64_MAX - kPieceBytesMax) {
     return invalid("a request for a piece is out of range");
   }
+  if (ask.can_wait && is_behind_ && is_behind_()) return absl::AbortedError("this node is behind");
   const auto [first, last] = finders_.equal_range(ask.item.front());
   for (auto next = first; next != last; ++next) {
     Result<Opener> found = next->second(asker, ask);

@@ -16,7 +16,9 @@ class Lender {
   // Gives `not_found` for what it does not have, or what this asker may not have.
   using Finder = std::function<Result<Opener>(const std::string& asker, const Ask& ask)>;
 
-  explicit Lender(Runtime& runtime) : runtime_(runtime) {}
+  // While `is_behind` holds, it puts off the pieces that can wait.
+  explicit Lender(Runtime& runtime, std::function<bool()> is_behind = {})
+      : runtime_(runtime), is_behind_(std::move(is_behind)) {}
 
   // For the items whose names begin with `kind`. If several finders have one kind, they are tried
   // in order.
@@ -30,6 +32,7 @@ class Lender {
 
  private:
   Runtime& runtime_;
+  std::function<bool()> is_behind_;
   std::multimap<char, Finder> finders_;
   Lifetime lifetime_;
 };

@@ -13,6 +13,8 @@ inline constexpr size_t kItemBytesMax = 1024;
 struct Ask {
   std::string item;
   Extent extent;
+  // A holder that needs its port for itself may put it off, with the error `aborted`.
+  bool can_wait = false;
 };
 
 // How a piece has ended. Whatever came before a failure stays in the sink.
@@ -69,6 +71,8 @@ class Carrier {
 
   // It need never end the piece, since the fetcher keeps the time. It ends none before it returns.
   virtual void carry(const std::string& holder, const PiecePtr& piece) = 0;
+  // The size of a piece for which the path has this much room.
+  virtual uint64_t fit(uint64_t room_bytes) const { return room_bytes; }
 };
 
 }  // namespace weir::transfer

@@ -10,7 +10,7 @@ class Port {
  public:
   // Pieces go as messages on `channel`, until `use` is called.
   Port(Environment environment, std::string channel)
-      : lender_(environment.runtime),
+      : lender_(environment.runtime, [this] { return fetcher_.is_behind(); }),
         messages_(environment, std::move(channel), lender_),
         fetcher_(environment.runtime) {}
 

@@ -3,11 +3,14 @@
 namespace weir::transfer {
 
 Sink::Sink(FileSystem& fs, std::string path, uint64_t size, Lane lane, Observer observer)
-    : fs_(fs),
+    : fs_(&fs),
       path_(std::move(path)),
       size_(size),
       lane_(std::move(lane)),
       observer_(std::move(observer)) {}
+
+Sink::Sink(std::shared_ptr<File> file, uint64_t size, Lane lane)
+    : size_(size), lane_(std::move(lane)), file_(std::move(file)) {}
 
 Status Sink::failure() const {
   const std::lock_guard lock(mutex_);
@@ -50,10 +53,10 @@ Result<std::shared_ptr<File>> Sink::file() {
   const std::lock_guard lock(file_mutex_);
   if (is_discarded_) return unavailable("{} was given up", path_);
   if (file_) return file_;
-  Result<std::shared_ptr<File>> opened = fs_.open(path_, OpenMode::stream);
+  Result<std::shared_ptr<File>> opened = fs_->open(path_, OpenMode::stream);
   if (absl::IsNotFound(opened.status())) {
-    WEIR_TRY(fs_.make_folder(folder_of(path_)));
-    opened = fs_.open(path_, OpenMode::stream);
+    WEIR_TRY(fs_->make_folder(folder_of(path_)));
+    opened = fs_->open(path_, OpenMode::stream);
   }
   if (opened.ok()) file_ = *opened;
   return opened;
@@ -88,7 +91,8 @@ void Sink::discard() {
   const std::lock_guard lock(file_mutex_);
   is_discarded_ = true;
   file_.reset();
-  fs_.remove(path_).IgnoreError();  // its owner empties the folder at each start
+  if (fs_ != nullptr)
+    fs_->remove(path_).IgnoreError();  // its owner empties the folder at each start
 }
 
 }  // namespace weir::transfer

@@ -33,6 +33,8 @@ class Sink {
   // The file and its folder are made at the first write. It is not synced. `lane` does the disk
   // work for which no connection has a thread.
   Sink(FileSystem& fs, std::string path, uint64_t size, Lane lane, Observer observer = {});
+  // For a file that the caller has made, and removes. Such a sink has no path.
+  Sink(std::shared_ptr<File> file, uint64_t size, Lane lane);
 
   const std::string& path() const { return path_; }
   uint64_t size() const { return size_; }
@@ -56,7 +58,7 @@ class Sink {
   Result<std::shared_ptr<File>> file();
   Status write_claimed(uint64_t offset, std::string_view bytes);
 
-  FileSystem& fs_;
+  FileSystem* const fs_ = nullptr;
   const std::string path_;
   const uint64_t size_;
   const Lane lane_;

@@ -116,7 +116,9 @@ void Staging::take(const std::string& gateway, transfer::Holder holder, PutSeale
                                   key.span.range.after.value,
                                   item_of(key.source, key.span),
                                   {std::move(holder)},
-                                  offered.sink},
+                                  offered.sink,
+                                  transfer::Urgency::needed,
+                                  true},
                                  std::bind_front(&Staging::fetched, this, key));
 }
 

@@ -85,9 +85,8 @@ void IncomingFiles::fetch(Incoming& incoming) {
   }
   incoming.fetch = port_.fetcher().fetch(
       {peers_.source, span.range.after.value, gateway::item_of(peers_.source, span),
-       holders_of(incoming), incoming.sink},
+       holders_of(incoming), incoming.sink, urgency_},
       std::bind_front(&IncomingFiles::fetched, this, span));
-  port_.fetcher().set_urgency(peers_.source, urgency_);
 }
 
 void IncomingFiles::note_progress(Incoming& incoming, Holding holding) {
