@@ -136,6 +136,17 @@ TEST_F(AdmittedLots, AnEarlierOneIsKeptThoughALaterOneIsShown) {
   expect_each_replica_to_have(saved_after(heard));
 }
 
+TEST_F(AdmittedLots, TheListStandsWhileTheFollowedHistoryPassesItsPositions) {
+  world.run_for(6s);
+  restore_after_a_gap();
+  bring(late);
+  ASSERT_TRUE(world.eventually([&] { return has_alarm(world, "spans_left_out"); }));
+  const Status listed = rule(world, "admit");
+  ASSERT_THAT(message_of(listed), testing::HasSubstr("will show these runs"));
+  for (int step = 0; step < 100; ++step, world.run_for(200ms))
+    ASSERT_EQ(rule(world, "admit"), listed);
+}
+
 enum class Rebuilt : uint8_t { never, before_both, between_them };
 // What is left of a lot's heads by the time of its admission.
 enum class KeptHeads : uint8_t { all, saved, none };

@@ -236,7 +236,12 @@ void Histories::note_left_out(const ForkWatch::Paths& paths) {
   left_since_ =
       left.empty() ? std::optional<Duration>() : left_since_.value_or(environment_.runtime.now());
   // While the store takes one file after another, there is always one that it has just taken.
-  std::erase_if(left, [this](const PoolName& name) { return pool_.may_be_covered(name); });
+  // But a file that was left out stays so until it is removed. Each merge of another history's
+  // spans at its positions would otherwise hide it from `admit` for a moment.
+  std::erase_if(left, [this](const PoolName& name) {
+    return !left_files_.contains(name) && pool_.may_be_covered(name);
+  });
+  left_files_ = {left.begin(), left.end()};
 
   std::map<Landmark, LeftRun> runs;  // by their last boundary
   for (const PoolName& name : left) {

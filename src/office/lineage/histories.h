@@ -114,6 +114,7 @@ class Histories {
   std::vector<Successor> further_successors_;
   std::vector<Choice> choices_;
   std::vector<LeftRun> left_;
+  std::set<storage::PoolName> left_files_;
   std::vector<Admission> admissible_;
   std::vector<storage::PoolName> planned_for_;
   bool planning_ = false;
