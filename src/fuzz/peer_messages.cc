@@ -28,7 +28,9 @@ constexpr std::array kChannels = {"log",
                                   "span-chunks",
                                   "live",
                                   "office-live",
-                                  "office-pieces-asks"};
+                                  "office-pieces-asks",
+                                  "span-pieces",
+                                  "span-pieces-asks"};
 
 // The same input with the fields set that only a hard-pressed office sends.
 std::string under_strain(const std::string& input) {

@@ -65,7 +65,6 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
       boot_(environment.runtime.random()),
       stamped_(environment.runtime, boot_, partners_, std::bind_front(&Office::close_gates, this)),
       calls_({environment.runtime, environment.fs, stamped_}, "office"),
-      exchange_(environment),
       addresses_(environment, options_),
       room_(environment.fs, options_.data_folder + "/reserve"),
       seat_(self(), boot_, calls_, directory_.get(), std::bind_front(&Office::make_log, this)),

@@ -142,7 +142,6 @@ class Office final : public Sources {
   uint64_t boot_;
   StampedTransport stamped_;
   Calls calls_;
-  SpanExchange exchange_;
   Addresses addresses_;
   std::map<NodeName, NodeRecord> nodes_;  // the directory's, at the addresses that this node uses
   // The nodes that have a later directory, and are reached where they themselves said.
@@ -160,6 +159,7 @@ class Office final : public Sources {
   Attester attester_;
   PathWatch paths_;
   DoorCalls door_calls_;
+  SpanExchange exchange_{environment_, &door_calls_.port};
   ColdTier cold_{
       environment_, options_, directory_.get(), roster_,
       [this](const OfficeCommand& command) { run(command, [](const auto& /*outcome*/) {}); }};

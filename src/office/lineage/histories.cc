@@ -66,7 +66,7 @@ Histories::Histories(Parts parts, Disk disk)
       forks_(environment_.runtime, store_, record_, parts.hearing, pool_.tree()),
       drain_(environment_.runtime, store_, parts.seal_files, pool_,
              std::bind_front(&Histories::note_refusal, this)),
-      copier_(environment_, parts.calls, pool_,
+      copier_(environment_, parts.calls, parts.port, pool_,
               std::bind_front(&ForkWatch::learn_from_peer, &forks_)) {}
 
 void Histories::start(ForkMemory memory) {

@@ -32,6 +32,7 @@ class Histories {
   struct Parts {
     Environment environment;
     Calls& calls;
+    transfer::Port& port;
     OfficeStore& store;
     SealFiles& seal_files;
     const SourceRecord& record;
@@ -80,9 +81,7 @@ class Histories {
   void add_to(ReplicaReport& report, std::vector<Alarm>& alarms) const;
   PoolMemory memory() const;
   Result<PoolSurvey::Reply> answer(const PoolSurvey& survey);
-  void answer(const PoolChunk& chunk, Calls::Respond<PoolChunk> respond) {
-    PoolCopier::answer(environment_, pool_.path_of(chunk.name), chunk.offset, std::move(respond));
-  }
+  std::string path_of(const storage::PoolName& name) const { return pool_.path_of(name); }
 
  private:
   bool is_choosing() const { return record_.pending_break && record_.pending_break->followed; }

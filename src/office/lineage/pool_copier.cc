@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/damage.h"
+#include "base/tagged.h"
 
 namespace weir::office {
 
@@ -12,8 +13,7 @@ namespace {
 
 constexpr Duration kAskEvery = 1s;
 constexpr Duration kTimeout = 3s;
-// A chunk is not paced, so reads wait behind it at a slow port.
-constexpr uint64_t kChunkBytes = 128 << 10;
+constexpr char kItemKind = 'p';
 const Lane kLane("office-pool-copies", Priority::bulk);
 
 }  // namespace
@@ -82,7 +82,7 @@ void PoolCopier::copy_next(const JobPtr& job) {
   while (!job->names.empty() && pool_.has(*job->names.begin()))
     job->names.erase(job->names.begin());
   is_fetching_ = !job->names.empty() && !pool_.is_full();
-  if (is_fetching_) return fetch(job, 0);
+  if (is_fetching_) return ask_for_size(job);
   busy_ = false;
   if (!peers_.contains(job->peer) || (with_held_ && !job->with_held)) return;
   Peer& peer = peers_[job->peer];
@@ -99,58 +99,68 @@ void PoolCopier::skip(const JobPtr& job, const Status& copied) {
   job->is_whole &= copied.ok();
   if (!is_damage(copied)) job->failure.Update(copied);
   job->names.erase(job->names.begin());
+  // A peer that does not answer is asked again later, for all that is left.
+  if (absl::IsUnavailable(copied)) {
+    job->was_answered = false;
+    job->names.clear();
+  }
   copy_next(job);
 }
 
-void PoolCopier::fetch(const JobPtr& job, uint64_t offset) {
-  const PoolName name = *job->names.begin();
-  const auto write = [job, name, offset, folder = pool_.folder(), &fs = environment_.fs](
-                         const Result<PoolChunk::Reply>& chunk) -> Result<bool> {
-    WEIR_TRY(chunk.status());
-    if (offset == 0) {
-      WEIR_ASSIGN(job->draft, folder->draft_path());
-    }
-    WEIR_ASSIGN(const auto file,
-                fs.open(job->draft, offset == 0 ? OpenMode::replace : OpenMode::update));
-    WEIR_TRY(file->write(offset, chunk->bytes));
-    if (offset + kChunkBytes < chunk->file_bytes) return false;
-    WEIR_TRY(folder->admit(job->draft, name));
-    return true;
-  };
-  calls_.call(job->peer, PoolChunk{job->source, name, offset}, kTimeout,
-              lifetime_.guard([this, job, offset, write](Result<PoolChunk::Reply> chunk) {
-                // A peer that does not answer is asked again later, for all that is left.
-                if (absl::IsUnavailable(chunk.status())) {
-                  job->was_answered = false;
-                  job->names = {*job->names.begin()};
-                }
-                environment_.runtime.offload(
-                    kLane,
-                    [job, write, chunk = std::move(chunk), &fs = environment_.fs] {
-                      Result<bool> is_whole = write(chunk);
-                      if (!is_whole.ok() && !job->draft.empty())
-                        fs.remove(job->draft).IgnoreError();
-                      return is_whole;
-                    },
-                    lifetime_.guard([this, job, offset](const Result<bool>& is_whole) {
-                      is_whole.ok() && !*is_whole ? fetch(job, offset + kChunkBytes)
-                                                  : skip(job, is_whole.status());
-                    }));
+void PoolCopier::ask_for_size(const JobPtr& job) {
+  calls_.call(job->peer, PoolFile{job->source, *job->names.begin()}, kTimeout,
+              lifetime_.guard([this, job](const Result<PoolFile::Reply>& file) {
+                file.ok() ? fetch(job, file->size_bytes) : skip(job, file.status());
               }));
 }
 
-void PoolCopier::answer(Environment environment, std::string path, uint64_t offset,
-                        Calls::Respond<PoolChunk> respond) {
-  environment.runtime.offload(
+void PoolCopier::fetch(const JobPtr& job, uint64_t size_bytes) {
+  if (size_bytes == 0) return skip(job, corrupt("a file of the pool is empty"));
+  environment_.runtime.offload(
+      kLane, [folder = pool_.folder()] { return folder->draft_path(); },
+      lifetime_.guard([this, job, size_bytes](const Result<std::string>& draft) {
+        if (!draft.ok()) return skip(job, draft.status());
+        const auto sink =
+            std::make_shared<transfer::Sink>(environment_.fs, *draft, size_bytes, kLane);
+        fetch_ = port_.fetcher().fetch(
+            {.group = "pool " + job->source,
+             .item = kItemKind + tagged::encode(PoolFile{job->source, *job->names.begin()}),
+             .holders = {port_.peer(job->peer)},
+             .sink = sink},
+            std::bind_front(&PoolCopier::admit, this, job, sink));
+      }));
+}
+
+void PoolCopier::admit(const JobPtr& job, std::shared_ptr<transfer::Sink> sink,
+                       const Status& fetched) {
+  environment_.runtime.offload(
       kLane,
-      [&fs = environment.fs, path = std::move(path), offset]() -> Result<PoolChunk::Reply> {
-        WEIR_ASSIGN(const auto file, fs.open(path, OpenMode::read));
-        WEIR_ASSIGN(const uint64_t size, file->size());
-        const uint64_t from = std::min(offset, size);
-        WEIR_ASSIGN(std::string bytes, file->read(from, std::min(kChunkBytes, size - from)));
-        return PoolChunk::Reply{std::move(bytes), size};
+      [folder = pool_.folder(), name = *job->names.begin(), sink = std::move(sink), fetched] {
+        if (fetched.ok()) return folder->admit(sink->path(), name);
+        sink->discard();
+        return fetched;
       },
-      std::move(respond));
+      lifetime_.guard(std::bind_front(&PoolCopier::skip, this, job)));
+}
+
+void lend_pool_files(Environment environment, Calls& calls, transfer::Lender& lender,
+                     const std::function<Result<std::string>(const PoolFile&)>& find_path) {
+  calls.serve<PoolFile>([=](const NodeName&, const PoolFile& wanted, auto respond) {
+    environment.runtime.offload(
+        kLane,
+        [&fs = environment.fs, path = find_path(wanted)]() -> Result<PoolFile::Reply> {
+          WEIR_TRY(path.status());
+          WEIR_ASSIGN(const auto file, fs.open(*path, OpenMode::read));
+          WEIR_ASSIGN(const uint64_t size_bytes, file->size());
+          return PoolFile::Reply{size_bytes};
+        },
+        std::move(respond));
+  });
+  lender.add(kItemKind, [=](const NodeName&, const transfer::Ask& ask) -> Result<transfer::Opener> {
+    WEIR_ASSIGN(const PoolFile wanted, tagged::decode<PoolFile>(ask.item.substr(1)));
+    WEIR_ASSIGN(std::string path, find_path(wanted));
+    return transfer::opener_of(environment.fs, std::move(path));
+  });
 }
 
 }  // namespace weir::office

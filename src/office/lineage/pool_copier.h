@@ -5,6 +5,7 @@
 #include "office/cluster/calls.h"
 #include "office/lineage/heads.h"
 #include "office/lineage/pool.h"
+#include "transfer/port.h"
 
 namespace weir::office {
 
@@ -22,17 +23,20 @@ struct PoolSurvey {
   bool with_held = false;
 };
 
-struct PoolChunk {
+// Asks for a file's size. The same record names it to the transfer.
+struct PoolFile {
   static constexpr uint8_t kId = 3;
   struct Reply {
-    std::string bytes;
-    uint64_t file_bytes = 0;
+    uint64_t size_bytes = 0;
   };
 
   std::string source;
   storage::PoolName name;
-  uint64_t offset = 0;
 };
+
+// Lets peers copy the files that `find_path` knows. It runs on the loop.
+void lend_pool_files(Environment environment, Calls& calls, transfer::Lender& lender,
+                     const std::function<Result<std::string>(const PoolFile&)>& find_path);
 
 // Lives on the loop, and may be destroyed at any time.
 class PoolCopier {
@@ -46,8 +50,12 @@ class PoolCopier {
   };
   using Sources = std::map<NodeName, Source>;
 
-  PoolCopier(Environment environment, Calls& calls, Pool& pool, Learn learn)
-      : environment_(environment), calls_(calls), pool_(pool), learn_(std::move(learn)) {}
+  PoolCopier(Environment environment, Calls& calls, transfer::Port& port, Pool& pool, Learn learn)
+      : environment_(environment),
+        calls_(calls),
+        port_(port),
+        pool_(pool),
+        learn_(std::move(learn)) {}
 
   void tick(const PoolSurvey& survey, const Sources& sources);
   // Whether a peer that has something to report has yet to be asked, or files are on their way.
@@ -58,10 +66,6 @@ class PoolCopier {
   bool has_passed(const NodeName& peer, uint64_t audit) const;
   // Why a file of that peer could not be copied, at the last try.
   Status failure_with(const NodeName& peer) const;
-
-  // Gives a chunk of the file at `path`.
-  static void answer(Environment environment, std::string path, uint64_t offset,
-                     Calls::Respond<PoolChunk> respond);
 
  private:
   struct Peer {
@@ -79,7 +83,6 @@ class PoolCopier {
     std::string source;
     bool with_held = false;
     std::set<storage::PoolName> names;
-    std::string draft;
     bool is_whole = true;
     bool was_answered = true;
     Status failure;  // the first, but for files that are damaged at the peer
@@ -88,11 +91,14 @@ class PoolCopier {
 
   void survey_peer(const JobPtr& job, PoolSurvey survey);
   void copy_next(const JobPtr& job);
-  void fetch(const JobPtr& job, uint64_t offset);
+  void ask_for_size(const JobPtr& job);
+  void fetch(const JobPtr& job, uint64_t size_bytes);
+  void admit(const JobPtr& job, std::shared_ptr<transfer::Sink> sink, const Status& fetched);
   void skip(const JobPtr& job, const Status& copied);
 
   Environment environment_;
   Calls& calls_;
+  transfer::Port& port_;
   Pool& pool_;
   Learn learn_;
   std::map<NodeName, Peer> peers_;
@@ -101,6 +107,7 @@ class PoolCopier {
   bool busy_ = false;
   bool is_fetching_ = false;
   bool has_new_peer_ = false;
+  transfer::Fetcher::Fetch fetch_;
   Lifetime lifetime_;
 };
 

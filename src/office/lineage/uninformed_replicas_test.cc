@@ -13,7 +13,7 @@ void hold_back_copies(World& world, bool but_heads) {
   world.network.tap = [but_heads](std::string_view channel, std::string& message) {
     const bool is_of_a_pool =
         channel == "office-imports" &&
-        (message.front() == PoolChunk::kId || (message.front() == PoolSurvey::kId && !but_heads));
+        (message.front() == PoolFile::kId || (message.front() == PoolSurvey::kId && !but_heads));
     if (is_of_a_pool || channel == "spans") message.clear();
   };
 }

@@ -56,10 +56,10 @@ void PeerRepair::tick(const std::map<NodeName, Peer>& peers, Duration patience) 
     }
   }
   const std::vector<NodeName> due = due_peers(peers, patience);
+  const auto answers = [&](const NodeName& peer) {
+    return peers.contains(peer) && peers.at(peer).silent_for < kSilenceMax;
+  };
   if (exchange_.pulling(store_.source())) {
-    const auto answers = [&](const NodeName& peer) {
-      return peers.contains(peer) && peers.at(peer).silent_for < kSilenceMax;
-    };
     if (!answers(pulling_from_) && std::ranges::any_of(due, answers)) {
       exchange_.abandon(store_.source());
     }
@@ -67,14 +67,19 @@ void PeerRepair::tick(const std::map<NodeName, Peer>& peers, Duration patience) 
   }
   if (due.empty()) return;
   const NodeName& peer = due[runtime_.random() % due.size()];
-  pull(peer, peers.at(peer).holdings);
+  std::vector<NodeName> helpers;
+  for (const auto& [other, need] : needs_) {
+    if (other != peer && answers(other)) helpers.push_back(other);
+  }
+  pull(peer, peers.at(peer).holdings, std::move(helpers));
 }
 
 bool PeerRepair::has_pulled_lately() const {
   return exchange_.pulling(store_.source()) || runtime_.now() < pulled_at_ + kLately;
 }
 
-void PeerRepair::pull(const NodeName& peer, const Holdings& holdings) {
+void PeerRepair::pull(const NodeName& peer, const Holdings& holdings,
+                      std::vector<NodeName> helpers) {
   auto pulled = [this, peer,
                  theirs = std::pair(holdings.era, holdings.applied)](const Status& status) {
     contradicting_.erase(peer);
@@ -94,7 +99,8 @@ void PeerRepair::pull(const NodeName& peer, const Holdings& holdings) {
   };
   pulling_from_ = peer;
   pulled_at_ = runtime_.now();
-  exchange_.pull(store_.source(), peer, std::nullopt, lifetime_.guard(std::move(pulled)));
+  exchange_.pull(store_.source(), peer, std::nullopt, lifetime_.guard(std::move(pulled)),
+                 std::move(helpers));
 }
 
 }  // namespace weir::office

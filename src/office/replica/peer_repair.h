@@ -40,7 +40,7 @@ class PeerRepair {
   };
 
   std::vector<NodeName> due_peers(const std::map<NodeName, Peer>& peers, Duration patience) const;
-  void pull(const NodeName& peer, const Holdings& holdings);
+  void pull(const NodeName& peer, const Holdings& holdings, std::vector<NodeName> helpers);
 
   Runtime& runtime_;
   SpanExchange& exchange_;

@@ -64,8 +64,9 @@ Replica::Replica(Node node, Calls& transfers, Disk disk, const ChainOptions& opt
       lone_damage_(*store_, peers_),
       manifests_(options.transit, std::move(disk.memory.hearing), disk.through),
       clock_({node.environment, *store_, peers_, manifests_}, through_path(folder_)),
-      histories_({node.environment, transfers, *store_, seal_files_, record_, manifests_},
-                 std::move(disk.pool)),
+      histories_(
+          {node.environment, transfers, node.port, *store_, seal_files_, record_, manifests_},
+          std::move(disk.pool)),
       forks_(histories_.forks()),
       copies_({record_, peers_, *store_, repair_, histories_.copier()}),
       eras_({node.environment.runtime, *store_, record_, peers_, dissent_, histories_},
@@ -314,7 +315,7 @@ void Replica::note_copies() {
 void Replica::mend() {
   // A ruling waits for the replicas to be level.
   const bool stopped = eras_.is_forked() || record_.pending_break;
-  if (third_copy_.gives_way() && !stopped) return node_.exchange.abandon(store_->source());
+  node_.exchange.give_way(store_->source(), third_copy_.gives_way() && !stopped);
   if (state() == ReplicaState::leaving) return;
   std::map<NodeName, PeerRepair::Peer> holdings;
   for (const NodeName& peer : peers_.holders()) {

@@ -91,17 +91,16 @@ void ReplicaSet::serve() {
     Replica* replica = wake(survey.source);
     respond(replica != nullptr ? replica->histories().answer(survey) : not_here(survey.source));
   });
-  imports_.serve<PoolChunk>([this](const NodeName&, const PoolChunk& chunk, auto respond) {
-    if (offer_of(chunk.source) != nullptr) {
-      const storage::PoolFolder pool(node_.environment.fs,
-                                     Replica::store_folder(folder_for(chunk.source)));
-      return PoolCopier::answer(node_.environment, pool.path_of(chunk.name), chunk.offset,
-                                std::move(respond));
+  const auto find_path = [this](const PoolFile& file) -> Result<std::string> {
+    if (offer_of(file.source) != nullptr) {
+      const std::string folder = Replica::store_folder(folder_for(file.source));
+      return storage::PoolFolder(node_.environment.fs, folder).path_of(file.name);
     }
-    Replica* replica = find(chunk.source);
-    if (replica == nullptr) return respond(not_here(chunk.source));
-    replica->histories().answer(chunk, std::move(respond));
-  });
+    Replica* replica = find(file.source);
+    if (replica == nullptr) return not_here(file.source);
+    return replica->histories().path_of(file.name);
+  };
+  lend_pool_files(node_.environment, imports_, node_.port.lender(), find_path);
 }
 
 void ReplicaSet::serve_doors(DoorCalls& calls) {

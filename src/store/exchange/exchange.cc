@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "base/log.h"
 #include "base/tagged.h"
+#include "compat/store/old_chunks.h"
 #include "store/exchange/exchange_pull.h"
 #include "store/exchange/exchange_server.h"
 
@@ -25,6 +26,7 @@ struct SpanExchange::State {
     std::unique_ptr<exchange::Server> server;
     std::unique_ptr<exchange::Pull> pull;
     bool repairing = false;
+    transfer::Urgency urgency{};
     // The peers with which it has yet to compare what it had thinned at its start.
     std::set<NodeName> unsurveyed;
     // Apart from `pull`, so that a large file delays no gap.
@@ -33,7 +35,14 @@ struct SpanExchange::State {
     bool pulling() const { return pull && !repairing; }
   };
 
+  State(Environment given, transfer::Port* shared)
+      : environment(given),
+        port(shared != nullptr ? *shared : own_port.emplace(given, "span-pieces")),
+        old_chunks(given, port.lender()) {}
+
   void serve(const NodeName& from, const exchange::Request& request) {
+    if (const auto* chunk = std::get_if<exchange::ChunkOf>(&request.body))
+      return old_chunks.serve(from, request, *chunk);
     const auto found = attached.find(request.source);
     if (found != attached.end()) return found->second.server->serve(from, request);
     const exchange::Failure failure{fmt::format("{} is not stored here", request.source)};
@@ -42,23 +51,16 @@ struct SpanExchange::State {
         tagged::encode(exchange::Reply{request.source, request.id, {}, failure}));
   }
 
-  exchange::Download* awaiting(const NodeName& from, uint64_t id) const {
-    for (const auto& [source, chain] : attached) {
-      for (const exchange::Pull* pull : {chain.pull.get(), chain.compacted_pull.get()}) {
-        if (exchange::Download* found = pull ? pull->awaiting(from, id) : nullptr) return found;
-      }
-    }
-    return nullptr;
-  }
-
-  void receive_chunk(const NodeName& from, std::string message) {
-    const auto id = ByteReader(message).fixed<uint64_t>();
-    exchange::Download* download = awaiting(from, id);
-    flows[from].hear_chunk(environment.runtime.now(), download != nullptr);
-    if (download) download->take_chunk(id, std::move(message));
+  Result<transfer::Opener> lend(const NodeName& /*asker*/, const transfer::Ask& ask) {
+    WEIR_ASSIGN(const exchange::PlacedItem placed, exchange::item_named(ask.item));
+    if (ask.extent.end() > placed.item.size_bytes) return invalid("a piece is out of range");
+    const auto found = attached.find(placed.source);
+    if (found == attached.end()) return not_found("that source is not stored here");
+    return found->second.server->lend(placed.era, placed.item);
   }
 
   void receive(const NodeName& from, exchange::Reply reply) {
+    old_chunks.take(from, reply);
     const auto found = attached.find(reply.source);
     if (found == attached.end()) return;
     const Attached& chain = found->second;
@@ -68,15 +70,15 @@ struct SpanExchange::State {
 
   void begin(Attached& chain, exchange::Pull::Goal goal, Callback<Status> done) {
     chain.repairing = goal.repair_only;
+    goal.urgency = chain.urgency;
     start(chain.pull, chain, std::move(goal), std::move(done));
   }
 
   void start(std::unique_ptr<exchange::Pull>& pull, Attached& chain, exchange::Pull::Goal goal,
              Callback<Status> done) {
-    exchange::PeerFlow& flow = flows[goal.peer];
     pull = std::make_unique<exchange::Pull>(
-        environment, chain.store->history(), flow, std::move(goal),
-        [this, &pull, done = std::move(done)](const Status& status) mutable {
+        environment, chain.store->history(), exchange::Pull::Ways{port, old_chunks},
+        std::move(goal), [this, &pull, done = std::move(done)](const Status& status) mutable {
           pull.reset();
           reply_later(std::move(done), status);
         });
@@ -93,11 +95,13 @@ struct SpanExchange::State {
         nodes, {}, [&](const NodeName& node) { return checksum(context.options.source + node); });
     context.copy_compacted = nullptr;
     if (compactor == self || !context.options.share_compaction) return;
-    context.copy_compacted =
-        lifetime.guard([this, &chain, compactor](size_t era, Range range, Callback<Status> done) {
-          start(chain.compacted_pull, chain, {.peer = compactor, .compacted = range, .era = era},
-                std::move(done));
-        });
+    context.copy_compacted = lifetime.guard([this, &chain, compactor](size_t era, Range range,
+                                                                      Callback<Status> done) {
+      start(
+          chain.compacted_pull, chain,
+          {.peer = compactor, .compacted = range, .era = era, .urgency = transfer::Urgency::spare},
+          std::move(done));
+    });
   }
 
   void pull(const std::string& source, exchange::Pull::Goal goal, Callback<Status> done) {
@@ -140,13 +144,17 @@ struct SpanExchange::State {
   }
 
   Environment environment;
-  std::map<NodeName, exchange::PeerFlow> flows;  // outlive the pulls
+  std::optional<transfer::Port> own_port;
+  transfer::Port& port;
+  exchange::OldChunks old_chunks;
   std::map<std::string, Attached> attached;
   Lifetime lifetime;
 };
 
-SpanExchange::SpanExchange(Environment environment) : state_(new State{environment}) {
+SpanExchange::SpanExchange(Environment environment, transfer::Port* port)
+    : state_(std::make_unique<State>(environment, port)) {
   State& state = *state_;
+  state.port.lender().add(exchange::kItemKind, std::bind_front(&State::lend, &state));
   environment.transport.listen(
       exchange::kRequestChannel,
       state.lifetime.guard([&state](const NodeName& from, const std::string& message) {
@@ -158,11 +166,6 @@ SpanExchange::SpanExchange(Environment environment) : state_(new State{environme
       state.lifetime.guard([&state](const NodeName& from, const std::string& message) {
         auto reply = tagged::decode<exchange::Reply>(message);
         if (reply.ok()) state.receive(from, *std::move(reply));
-      }));
-  environment.transport.listen(
-      exchange::kChunkChannel,
-      state.lifetime.guard([&state](const NodeName& from, std::string message) {
-        state.receive_chunk(from, std::move(message));
       }));
   environment.runtime.after(kRepairEvery, state.lifetime.guard([&state] { state.repair(); }));
 }
@@ -200,13 +203,23 @@ void SpanExchange::detach(const std::string& source) {
 }
 
 void SpanExchange::pull(const std::string& source, const NodeName& peer,
-                        std::optional<Position> through, Callback<Status> done) {
-  state_->pull(source, {.peer = peer, .through = through}, std::move(done));
+                        std::optional<Position> through, Callback<Status> done,
+                        std::vector<NodeName> helpers) {
+  state_->pull(source, {.peer = peer, .through = through, .helpers = std::move(helpers)},
+               std::move(done));
 }
 
 void SpanExchange::copy_seals(const std::string& source, const NodeName& peer, Position through,
                               Callback<Status> done) {
   state_->pull(source, {.peer = peer, .through = through, .copies_seals = true}, std::move(done));
+}
+
+void SpanExchange::give_way(const std::string& source, bool gives_way) {
+  const auto found = state_->attached.find(source);
+  if (found == state_->attached.end()) return;
+  State::Attached& chain = found->second;
+  chain.urgency = gives_way ? transfer::Urgency::spare : transfer::Urgency::needed;
+  if (chain.pull) chain.pull->set_urgency(chain.urgency);
 }
 
 void SpanExchange::abandon(const std::string& source) {

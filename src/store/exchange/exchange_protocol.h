@@ -1,14 +1,14 @@
 // The messages of SpanExchange. The puller asks, and repeats whatever is not answered.
 //
 // It first asks what comes next. Small live spans come in the answer. Anything else is only listed,
-// and is then fetched in chunks, many at a time. So no message grows with the data.
+// and is then fetched by the transfer. So no message grows with the data.
 #pragma once
 
 #include <variant>
 
 #include "base/bytes.h"
+#include "base/status.h"
 #include "base/time.h"
-#include "base/transport.h"
 #include "store/common/lineage_break.h"
 #include "store/common/range.h"
 
@@ -16,17 +16,6 @@ namespace weir::storage::exchange {
 
 inline constexpr std::string_view kRequestChannel = "spans";
 inline constexpr std::string_view kReplyChannel = "span-data";
-// Apart from the replies, so that copying one chain does not delay the live spans of another. Each
-// message is the request's id in 8 bytes, then the chunk.
-inline constexpr std::string_view kChunkChannel = "span-chunks";
-
-inline constexpr size_t kChunkBytes = size_t{1} << 20;
-// From one peer, over all chains. Enough for 3 GB/s at a round trip of 10 ms.
-inline constexpr size_t kChunksInFlightMax = 32;
-static_assert(2 * kChunksInFlightMax * kChunkBytes <= Transport::kQueueBytesMax,
-              "the peer's queue must hold each chunk and a repeat of it");
-// A reply's live spans are smaller than a chunk.
-static_assert(4 * kChunkBytes <= Transport::kMessageBytesMax);
 
 inline constexpr size_t kNeedsMax = 1024;
 inline constexpr size_t kItemsMax = 256;
@@ -39,7 +28,7 @@ struct Need {
   bool files_only = false;
 };
 
-// Something that is fetched in chunks.
+// Something that is fetched by the transfer.
 struct Item {
   enum class Kind : uint8_t { file, live_span, ledger };
 
@@ -49,9 +38,21 @@ struct Item {
   uint64_t size_bytes = 0;
   uint64_t thinned = 0;  // as in a file's name
   bool is_stub = false;
+  // Of a file that is no stub. Any peer's file with this one will do, whatever its serial.
+  uint64_t fingerprint = 0;
 
   bool operator==(const Item&) const = default;
 };
+
+// The transfer's name of an item is this letter and that record.
+inline constexpr char kItemKind = 'x';
+struct PlacedItem {
+  std::string source;
+  uint64_t era = 0;
+  Item item;
+};
+std::string name_of(const PlacedItem& placed);
+Result<PlacedItem> item_named(std::string_view name);
 
 // Asks for the first things that the puller lacks.
 struct Next {
@@ -61,6 +62,7 @@ struct Next {
   bool surveys = false;     // if nothing meets them, a listing of no items says what is thinned
 };
 
+// Only to or from release 0.4.1 (compat/store/old_chunks.h).
 struct ChunkOf {
   Item item;
   uint64_t offset = 0;
@@ -83,7 +85,7 @@ struct Request {
 struct Nothing {};
 // The answer is being prepared: ask again.
 struct Later {};
-// The item has been replaced or has expired since it was listed.
+// To a `ChunkOf`: the item has been replaced or has expired since it was listed.
 struct Gone {};
 // The server has no such source, or cannot read the file.
 struct Failure {
@@ -117,6 +119,7 @@ struct Reply {
   uint64_t id = 0;
   Position applied;  // by the server, in the era asked for
   Answer answer;
+  bool lends = false;  // the server has the transfer, which release 0.4.1 had not
 };
 
 }  // namespace weir::storage::exchange

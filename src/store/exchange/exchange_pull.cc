@@ -13,11 +13,10 @@ constexpr Duration kAskAgainAfter = 20ms;
 
 }  // namespace
 
-Pull::Pull(Environment environment, History& history, PeerFlow& flow, Goal goal,
-           Callback<Status> done)
+Pull::Pull(Environment environment, History& history, Ways ways, Goal goal, Callback<Status> done)
     : environment_(environment),
       history_(history),
-      flow_(flow),
+      ways_(ways),
       goal_(std::move(goal)),
       done_(std::move(done)),
       era_(goal_.era) {}
@@ -85,18 +84,16 @@ void Pull::send_again(uint64_t id, const std::string& message, Duration give_up_
 }
 
 void Pull::receive(const NodeName& from, Reply reply) {
-  if (Download* download = awaiting(from, reply.id)) {
-    const Failure* failure = std::get_if<Failure>(&reply.answer);
-    return failure ? take(*failure) : download->take_gone(reply.id);
-  }
   if (from != goal_.peer || awaited_id_ != reply.id) return;
   awaited_id_.reset();
   peer_applied_ = reply.applied;
+  peer_lends_ = reply.lends;
   std::visit([this](auto& answer) { take(std::move(answer)); }, reply.answer);
 }
 
-Download* Pull::awaiting(const NodeName& from, uint64_t id) const {
-  return from == goal_.peer && download_ && download_->awaits(id) ? download_.get() : nullptr;
+void Pull::set_urgency(transfer::Urgency urgency) {
+  goal_.urgency = urgency;
+  if (download_) download_->set_urgency(urgency);
 }
 
 void Pull::finish(const Status& status) {
@@ -177,9 +174,11 @@ void Pull::take(Listing listing) {
       return finish(unavailable("{} cannot send its thinned file", goal_.peer));
   }
   if (listing.items.empty()) return take(Nothing{});
+  const std::string& source = history_.context().options.source;
   download_ = std::make_unique<Download>(
-      environment_, flow_,
-      Download::Route{goal_.peer, history_.context().options.source, era_, ingester().folder()},
+      environment_.runtime, ways_.port.fetcher(),
+      Download::Route{holders(), source, era_, ingester().folder(),
+                      (goal_.compacted ? "compacted " : "copy ") + source, goal_.urgency},
       std::move(listing.items),
       Download::Listener{std::bind_front(&Pull::wants, this), std::bind_front(&Pull::install, this),
                          [this](const Status& status) {
@@ -187,6 +186,13 @@ void Pull::take(Listing listing) {
                            status.ok() && !goal_.compacted ? ask_next() : finish(status);
                          }});
   download_->start();
+}
+
+std::vector<transfer::Holder> Pull::holders() const {
+  if (!peer_lends_) return {{&ways_.old_chunks, goal_.peer}};
+  std::vector<transfer::Holder> holders{ways_.port.peer(goal_.peer)};
+  for (const NodeName& helper : goal_.helpers) holders.push_back(ways_.port.peer(helper));
+  return holders;
 }
 
 bool Pull::is_asked_for(const RowsLeft& stale) const {
@@ -246,7 +252,8 @@ void Pull::install(const Item& item, Fetched fetched, Callback<Status> done) {
       [this, range = item.range, done = std::move(done)](const Result<Verdict>& verdict) mutable {
         if (absl::IsDataLoss(verdict.status())) {
           const Request request{history_.context().options.source, 0, era_, Suspect{range}};
-          environment_.transport.send(goal_.peer, kRequestChannel, tagged::encode(request));
+          for (const transfer::Holder& holder : holders())
+            environment_.transport.send(holder.name, kRequestChannel, tagged::encode(request));
         }
         const Era& era = ingester().era();
         lacked_room_ |= verdict.ok() && *verdict == Verdict::discard && range.after > era.reach() &&

@@ -3,6 +3,7 @@
 #include "store/exchange/download.h"
 #include "store/exchange/thinning.h"
 #include "store/lineage/history.h"
+#include "transfer/port.h"
 
 namespace weir::storage::exchange {
 
@@ -16,18 +17,24 @@ class Pull {
     bool copies_seals = false;  // of the live spans up to `through`
     // If set, only the peer's file of just this range is taken, in place of the files there.
     std::optional<Range> compacted;
-    size_t era = 0;        // to begin with
-    bool surveys = false;  // also takes the files that the peer has thinned more
+    size_t era = 0;                 // to begin with
+    bool surveys = false;           // also takes the files that the peer has thinned more
+    std::vector<NodeName> helpers;  // are asked for the same files too
+    transfer::Urgency urgency{};
+  };
+  // Both must outlive the pull.
+  struct Ways {
+    transfer::Port& port;
+    transfer::Carrier& old_chunks;
   };
 
   // `done` is called once, last thing, and may destroy this object.
-  Pull(Environment environment, History& history, PeerFlow& flow, Goal goal, Callback<Status> done);
+  Pull(Environment environment, History& history, Ways ways, Goal goal, Callback<Status> done);
   Pull(const Pull&) = delete;
 
   void start() { ask_next(); }
   void receive(const NodeName& from, Reply reply);
-  // Null unless it awaits a chunk with this id from that peer.
-  Download* awaiting(const NodeName& from, uint64_t id) const;
+  void set_urgency(transfer::Urgency urgency);
   void finish(const Status& status);
 
  private:
@@ -47,6 +54,7 @@ class Pull {
   bool is_asked_for(const RowsLeft& stale) const;
   void fetch_again(const RowsLeft& stale);
   void remove_outdated();
+  std::vector<transfer::Holder> holders() const;
   bool wants(const Item& item) const;
   void install(const Item& item, Fetched fetched, Callback<Status> done);
   // `refused` only if the two have applied different histories.
@@ -54,12 +62,13 @@ class Pull {
 
   Environment environment_;
   History& history_;
-  PeerFlow& flow_;
+  Ways ways_;
   Goal goal_;
   Callback<Status> done_;
   size_t era_ = 0;
   Position passed_;  // everything that the peer had up to here has been offered
   Position peer_applied_;
+  bool peer_lends_ = false;
   std::pair<uint64_t, Position> fetched_again_;  // the era and end of the last such files
   std::optional<Stored> outdated_;               // the one, if smaller files may replace it
   std::optional<uint64_t> awaited_id_;

@@ -9,11 +9,9 @@ namespace weir::storage::exchange {
 namespace {
 
 // A reply is not paced, and goes again for each repeat of its request. So it must pass a slow port
-// well within kRepeatAfter. Larger live spans go as chunks.
+// well within kRepeatAfter. Larger live spans are listed.
 constexpr size_t kLiveBytesInReply = size_t{128} << 10;
 constexpr Duration kKeepLedgerFor = 30s;
-// Beyond this a request is dropped, and its sender repeats it.
-constexpr size_t kReadsWaitingMax = 4 * kChunksInFlightMax;
 
 Item item_of(const Stored& stored) {
   return {stored.file ? Item::Kind::file : Item::Kind::live_span,
@@ -21,7 +19,18 @@ Item item_of(const Stored& stored) {
           stored.file ? stored.file->name().serial : stored.span->fingerprint(),
           stored.local_bytes(),
           stored.file ? stored.file->name().thinned : 0,
-          stored.cold != nullptr};
+          stored.cold != nullptr,
+          stored.file && !stored.cold ? stored.span->fingerprint() : 0};
+}
+
+bool is_named_by(const Item& asked, const Era::Entry& entry) {
+  Item own = item_of(entry.stored);
+  if (asked.fingerprint == 0) {
+    own.fingerprint = 0;
+    return own == asked;
+  }
+  own.serial = asked.serial;
+  return own == asked && !entry.damaged;
 }
 
 // The first run of small live spans, or else of anything larger, that meets the needs.
@@ -66,6 +75,27 @@ const Stored* stored_at(const Era& era, Range range) {
   return here ? &found->second.stored : nullptr;
 }
 
+// What the transfer reads of an item. A failure must not pass for the news that the item is gone.
+class LentItem final : public File {
+ public:
+  LentItem(NodeName holder, uint64_t size_bytes, Server::Reader read)
+      : holder_(std::move(holder)), size_bytes_(size_bytes), read_(std::move(read)) {}
+
+  Status read_into(uint64_t offset, char* out, size_t size) const override {
+    const Status read = read_(offset, out, size);
+    return read.ok() ? read : unavailable("{}: {}", holder_, message_of(read));
+  }
+  Result<uint64_t> size() const override { return size_bytes_; }
+  Status write(uint64_t /*offset*/, std::string_view /*bytes*/) override { return truncate(0); }
+  Status truncate(uint64_t /*size*/) override { return refused("it is only lent"); }
+  Status sync() override { return ok(); }
+
+ private:
+  NodeName holder_;
+  uint64_t size_bytes_;
+  Server::Reader read_;
+};
+
 auto reader_of_bytes(SharedBytes bytes) {
   return [bytes = std::move(bytes)](uint64_t offset, char* out, size_t size) {
     bytes->copy(out, size, offset);
@@ -85,13 +115,8 @@ void Server::serve(const NodeName& from, const Request& request) {
   if (next && next->breaks < history_.breaks().size()) {
     return reply(from, request, Break{next->breaks, history_.breaks()[next->breaks]});
   }
-  if (request.era >= history_.ingesters().size()) {
-    return reply(from, request, next ? Answer(Nothing{}) : Gone{});
-  }
+  if (request.era >= history_.ingesters().size()) return reply(from, request, Nothing{});
   if (next) return reply(from, request, answer_next(request.era, *next));
-  if (const auto* chunk = std::get_if<ChunkOf>(&request.body)) {
-    return send_chunk(from, request, *chunk);
-  }
   const Stored* stored =
       stored_at(history_.ingesters()[request.era]->era(), std::get<Suspect>(request.body).range);
   if (stored && stored->file) stored->file->suspect();
@@ -157,8 +182,10 @@ Server::Reader Server::reader_of(size_t era, const Item& item) {
     ledger->second.asked_at = environment_.runtime.now();
     return reader_of_bytes(ledger->second.bytes);
   }
-  const Stored* stored = stored_at(history_.ingesters()[era]->era(), item.range);
-  if (!stored || item_of(*stored) != item) return nullptr;
+  const Era::Entries& entries = history_.ingesters()[era]->era().entries();
+  const auto found = entries.find(item.range.last);
+  if (found == entries.end() || !is_named_by(item, found->second)) return nullptr;
+  const Stored* stored = &found->second.stored;
   if (!stored->file) return reader_of_bytes(*stored->span->bytes());
   return [stored = *stored](uint64_t offset, char* out, size_t size) {
     const Status read = stored.file->read_into(offset, out, size);
@@ -166,32 +193,16 @@ Server::Reader Server::reader_of(size_t era, const Item& item) {
   };
 }
 
-void Server::send_chunk(const NodeName& to, const Request& request, const ChunkOf& chunk) {
-  Reader read = reader_of(request.era, chunk.item);
-  if (!read || chunk.offset >= chunk.item.size_bytes) return reply(to, request, Gone{});
-  if (reads_waiting_ >= kReadsWaitingMax) return;
-  ++reads_waiting_;
+Result<transfer::Opener> Server::lend(size_t era, const Item& item) {
+  Reader read = era < history_.ingesters().size() ? reader_of(era, item) : nullptr;
+  if (!read) return not_found("that item has been replaced, or has expired");
   history_.context().copied_at = environment_.runtime.now();
-  environment_.runtime.offload(
-      fmt::format("serve-chunks{}", checksum(to) % 2),
-      [&transport = environment_.transport, to, id = request.id, chunk,
-       read = std::move(read)]() mutable {
-        const size_t size = std::min<uint64_t>(kChunkBytes, chunk.item.size_bytes - chunk.offset);
-        std::string message;
-        ByteWriter(message).fixed(id);
-        message.resize(sizeof id + size);
-        WEIR_TRY(read(chunk.offset, message.data() + sizeof id, size));
-        transport.send_bulk(to, kChunkChannel, std::move(message));
-        return ok();
-      },
-      lifetime_.guard([this, to, request](const Status& sent) {
-        --reads_waiting_;
-        if (!sent.ok()) reply(to, request, Failure{message_of(sent)});
-      }));
+  return transfer::opener_of(
+      std::make_shared<LentItem>(environment_.transport.self(), item.size_bytes, std::move(read)));
 }
 
 void Server::reply(const NodeName& to, const Request& request, Answer answer) {
-  Reply reply{request.source, request.id, {}, std::move(answer)};
+  Reply reply{request.source, request.id, {}, std::move(answer), true};
   if (request.era < history_.ingesters().size()) {
     reply.applied = history_.ingesters()[request.era]->era().applied().position();
   }

@@ -150,12 +150,19 @@ TEST_F(TappedExchangeTest, ARunOfLiveSpansComesInRepliesThatPassASlowPortQuickly
 }
 
 TEST_F(TappedExchangeTest, ManyChunksShareARoundTripAndNoneIsSentTwice) {
+  a.options.compact = b.options.compact = false;
+  a.start();
+  b.start();
   tap_a();
-  for (int i = 0; i < 6; ++i) chain.add(large_tick(chain, 4, true));
-  a.offer(chain.sealed);
   world.network.faults = {.delay_min = 100ms, .delay_max = 100ms};
-  const Duration began = world.scheduler.now();
-  EXPECT_EQ(b.pull("a"), ok());
+  // A path's window begins small, and the first three rounds open it.
+  Duration began{};
+  for (size_t round = 0; round < 4; ++round) {
+    for (int i = 0; i < 6; ++i) chain.add(large_tick(chain, 4, true));
+    a.offer(part(chain.sealed, 6 * round, 6 * round + 6));
+    began = world.scheduler.now();
+    EXPECT_EQ(b.pull("a"), ok());
+  }
   EXPECT_LT(world.scheduler.now() - began, 5 * 200ms);
   EXPECT_LT(tap.total_bytes, a.store->stats().file_bytes + 10'000);
   EXPECT_TRUE(b.table() == a.table());
@@ -183,6 +190,31 @@ TEST_F(TappedExchangeTest, PullsThatTimeOutOnAVerySlowNetworkLearnToWait) {
   }
   EXPECT_EQ(outcome, ok());
   EXPECT_LT(tap.total_bytes, a.store->stats().file_bytes * 5 / 2);
+}
+
+TEST_F(ExchangeTest, APeerWithTheSameFilesSendsAPartOfThemAndOneWithOthersNone) {
+  for (int i = 0; i < 4; ++i) chain.add(large_tick(chain, 4, true));
+  Node same(world, "same");
+  Node other(world, "other");
+  a.offer(chain.sealed);
+  for (const size_t index : {3, 2, 1, 0}) same.offer(chain.sealed[index]);  // with other serials
+  other.offer(must(merge_spans(chain.sealed, {})));
+  std::map<NodeName, std::unique_ptr<Tap>> taps;
+  for (Node* node : {&a, &same, &other}) {
+    const Environment real = node->machine.environment();
+    Tap& tap = *(taps[node->machine.self()] = std::make_unique<Tap>(real));
+    node->exchange = std::make_unique<SpanExchange>(Environment{real.runtime, real.fs, tap});
+    node->exchange->attach(*node->store, {});
+  }
+  EXPECT_EQ(world.wait<Status>([&](const auto& done) {
+    b.exchange->pull("s01", "a", {}, done, {"same", "other"});
+  }),
+            ok());
+  EXPECT_TRUE(b.table() == a.table());
+  EXPECT_GT(std::min(taps["a"]->total_bytes, taps["same"]->total_bytes), 4'000'000);
+  EXPECT_LT(taps["a"]->total_bytes + taps["same"]->total_bytes + taps["other"]->total_bytes,
+            a.store->stats().file_bytes + 20'000);
+  for (Node* node : {&a, &same, &other}) node->stop();
 }
 
 TEST_F(ExchangeTest, APathThatLostAllChunksIsUsedAgainWithinSecondsOfMending) {
