@@ -21,6 +21,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [The plant node: what goes in the log, and what its snapshot is](plant-node.md)
 - [Our own replicated log](replicated-log.md)
 - [One encoding of each sealed file](seal-agreement.md)
+- [Saving writes beside a dead node](interims.md)
 - [Making a plant's limits hold](plant-limits.md)
 - [A write that got no answer expires](write-expiry.md)
 - [Fewer rounds, messages and checks at a plant](plant-rounds.md)

@@ -17,7 +17,7 @@ INSERTIONS = [
     ("consensus/messages.h", "struct Message {", "struct Greeting {};\n"),
     ("consensus/messages.h", ">\n      body;", ", Greeting"),
     ("consensus/messages.h", "};\n\nstruct Outgoing", 'std::string motto = "later";\n'),
-    ("consensus/leadership.cc", '#include "base/wall.h"', '#include "base/formats.h"\n'),
+    ("consensus/leadership.cc", "#include <functional>", '#include "base/formats.h"\n'),
     (
         "consensus/leadership.cc",
         "++follower.silent_ticks;",

@@ -108,7 +108,7 @@ void ReplicatedLog::Node::apply(const Entries& entries) {
     if (paused_) return;
     applied_ = head.point.mark();
     applied_point_ = head.point;
-    opened = opened || head.epoch != 0;
+    opened = opened || head.epoch != 0 || head.point.position == core_->announced();
     application_.apply({.position = head.point.position,
                         .hash = head.point.hash,
                         .log_time = head.point.log_time,
@@ -130,7 +130,8 @@ void ReplicatedLog::Node::stop_diverged() {
 }
 
 bool ReplicatedLog::Node::in_leaders_epoch() const {
-  return !core_->leader().empty() && applied_point_ && applied_point_->term == core_->term();
+  return !core_->leader().empty() && applied_point_ && applied_point_->term == core_->term() &&
+         applied_.position >= core_->announced();
 }
 
 }  // namespace weir

@@ -1,6 +1,18 @@
 #include "consensus/boot_gate.h"
 
 namespace weir::raft {
+namespace {
+
+// A silent voter is voted out long before it is this far behind.
+constexpr Duration kBehindMax = 1min;
+
+// Whether `witness` shows that a voter whose log ends at `last` once had more.
+bool has_seen_more(const ProbeReply& witness, size_t voter, const Point& last) {
+  return (voter < witness.confirmed.size() && last.position < witness.confirmed[voter]) ||
+         last.log_time + kBehindMax < witness.base_time;
+}
+
+}  // namespace
 
 std::vector<NodeName> BootGate::waiting_for() const {
   if (!asking_ || open_) return {};
@@ -34,6 +46,54 @@ void BootGate::ask_again(uint64_t nonce) {
   nonce_ = nonce;
   answers_.clear();
   asking_ = true;
+}
+
+void BootGate::begin_anew(uint64_t nonce) {
+  nonce_ = nonce;
+  answers_.clear();
+  first_answers_.reset();
+  floor_.reset();
+  asking_ = true;
+  open_ = false;
+}
+
+bool BootGate::check_again(uint64_t nonce) {
+  if (first_answers_) return false;
+  std::map<NodeName, Answer> first = std::move(answers_);
+  begin_anew(nonce);
+  first_answers_ = std::move(first);
+  return true;
+}
+
+Tidings BootGate::tidings(const ProbeReply& own) const {
+  Tidings tidings;
+  std::map<NodeName, const ProbeReply*> kin{{group_.self, &own}};
+  for (const auto& [peer, answer] : answers_) {
+    if (answer.kin == Kin::other) continue;
+    kin[peer] = &answer.reply;
+    tidings.add(answer.reply.tidings);
+  }
+  std::vector<const ProbeReply*> witnesses{&own};
+  for (const auto& [peer, answer] : first_answers_ ? *first_answers_ : answers_) {
+    if (answer.kin != Kin::other) witnesses.push_back(&answer.reply);
+  }
+  const auto any = [&](const auto& holds) {
+    return std::ranges::any_of(witnesses, [&](const ProbeReply* one) { return holds(*one); });
+  };
+  const Membership membership = std::ranges::max(*floor_, own.last, {}, &Point::rank).membership;
+  const auto lacks = [&](const NodeName& voter) {
+    if (membership.stage == Stage::sealed && !group_.decides(voter, membership)) return false;
+    if (!kin.contains(voter)) return answers_.contains(voter);
+    const ProbeReply& its = *kin.at(voter);
+    return !its.whole || any([&](const ProbeReply& witness) {
+      return has_seen_more(witness, group_.index_of(voter), its.last);
+    });
+  };
+  if (any([](const ProbeReply& one) { return one.has_history; }) &&
+      std::ranges::count_if(group_.voters, lacks) >= std::ssize(group_.voters) / 2 + 1) {
+    tidings.after_loss = true;
+  }
+  return tidings;
 }
 
 void BootGate::judge(const Point& own_synced, bool overridden) {

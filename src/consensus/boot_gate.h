@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "consensus/group.h"
+#include "consensus/messages.h"
 
 namespace weir::raft {
 
@@ -20,6 +21,7 @@ class BootGate {
     Point last;
     Kin kin = Kin::unknown;
     uint64_t lineage = 0;
+    ProbeReply reply;
   };
 
   BootGate(const Group& group, uint64_t nonce) : group_(group), nonce_(nonce) {}
@@ -45,6 +47,15 @@ class BootGate {
   bool is_outvoted() const;
   // The floor may be an entry that was never committed and is gone, so ask again now and then.
   void ask_again(uint64_t nonce);
+  // Forgets all that was heard.
+  void begin_anew(uint64_t nonce);
+
+  // Once heard: what the peers had to tell, and whether two nodes lack what they once confirmed.
+  // `own` is how this node would answer.
+  Tidings tidings(const ProbeReply& own) const;
+  // A peer's answer may be older than what another remembers of that peer. So before a loss is
+  // believed, this shuts the gate for a second round of answers. False if this was the second.
+  bool check_again(uint64_t nonce);
 
   // Draws the conclusions from what was heard. Under an override any one peer suffices.
   void judge(const Point& own_synced, bool overridden);
@@ -58,6 +69,7 @@ class BootGate {
   bool asking_ = true;
   bool wary_ = false;
   std::map<NodeName, Answer> answers_;
+  std::optional<std::map<NodeName, Answer>> first_answers_;
   std::optional<Answer> predecessor_;
   Term highest_term_;
   std::optional<Point> floor_;

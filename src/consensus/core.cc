@@ -16,13 +16,16 @@ constexpr uint64_t kOverrideTermJump = 1000;
 
 }  // namespace
 
-Core::Core(Group group, Tuning tuning, const Stored& stored, uint64_t seed)
+Core::Core(Group group, Tuning tuning, const Stored& stored, uint64_t seed, Herald& herald)
     : group_(std::move(group)),
       tuning_(tuning),
+      herald_(herald),
       random_(seed),
       log_(stored.base, stored.heads),
       gate_(group_, random_()),
       was_cut_(stored.was_cut),
+      began_with_proposal_(stored.has_proposal()),
+      confirmed_(group_.voters.size()),
       term_(std::max(stored.term, log_.last().term)),
       vote_(group_.self),
       stored_{stored.term, stored.base.position} {
@@ -37,6 +40,7 @@ void Core::tick() {
   ++ticks_;
   if (ticks_ % kAskAgainTicks == 0 && !gate_.is_open()) gate_.ask_again(random_());
   probe();
+  note_confirmed();
   if (!leads()) return tick_election();
   if (leadership_->is_in_the_way() || (leadership_->is_choked() && ticks_ >= resigns_from_tick_)) {
     leadership_->resign();
@@ -58,16 +62,41 @@ void Core::probe() {
   for (const NodeName& peer : gate_.waiting_for()) send(peer, Probe{gate_.nonce()});
 }
 
+ProbeReply Core::answer(uint64_t nonce) const {
+  return {.nonce = nonce,
+          .last = log_.last(),
+          .leads = leads(),
+          .whole = gate_.is_open() || (!was_cut_ && log_.last().position > Position{}),
+          .tidings = tidings(),
+          .has_history = began_with_proposal_ || log_.committed() > Position{},
+          .base_time = log_.base().log_time,
+          .confirmed = confirmed_};
+}
+
+Tidings Core::tidings() const {
+  Tidings all{herald_.notices()};
+  all.add(heard_at_gate_);
+  return all;
+}
+
+void Core::note_confirmed() {
+  for (const VoterHealth& voter : voters()) {
+    if (!group_.is_voter(voter.name)) continue;
+    Position& confirmed = confirmed_[group_.index_of(voter.name)];
+    confirmed = std::max(confirmed, std::min(voter.synced, log_.committed()));
+  }
+}
+
 void Core::receive(const NodeName& from, Message message) {
   if (!group_.is_voter(from)) return;
   if (const auto* probe = std::get_if<Probe>(&message.body)) {
-    const bool whole = gate_.is_open() || (!was_cut_ && log_.last().position > Position{});
-    return send(from, ProbeReply{probe->nonce, log_.last(), leads(), whole});
+    return send(from, answer(probe->nonce));
   }
   if (const auto* reply = std::get_if<ProbeReply>(&message.body)) {
     // Its lease may rest on an answer that this node gave just before it restarted.
     if (reply->leads) leader_silent_ticks_ = 0;
-    gate_.hear(from, reply->nonce, {message.term, reply->last, kin_of(message), message.lineage});
+    gate_.hear(from, reply->nonce,
+               {message.term, reply->last, kin_of(message), message.lineage, *reply});
     diverged_ = diverged_ || gate_.is_outvoted();
     return judge_gate();
   }
@@ -102,10 +131,16 @@ void Core::set_wary(bool wary) {
 
 void Core::judge_gate() {
   const bool had_heard = gate_.heard();
+  const ProbeReply own = had_heard ? ProbeReply() : answer(0);
   const bool base_stored = log_.synced() >= log_.base().position;
   gate_.judge(base_stored ? log_.point(log_.synced()) : Point(), overridden_);
   if (had_heard || !gate_.heard()) return;
+  const Tidings heard = group_.voters.size() > 1 ? gate_.tidings(own) : Tidings();
+  if (heard.after_loss && gate_.check_again(random_())) return probe();
+  heard_at_gate_.add(heard);
   term_ = std::max(term_, gate_.highest_term()) + (overridden_ ? kOverrideTermJump : 0);
+  // The leader of that term may have been elected without them.
+  if (!tidings().is_empty()) term_ = term_ + 1;
 }
 
 void Core::enter_term(Term term) {
@@ -145,7 +180,10 @@ Effects Core::advance(Clocks clocks) {
   if (leads()) leadership_->advance(clocks);
   if (std::exchange(ack_due_, false) && !leads() && !leader_.empty()) acknowledge();
   if (gate_.is_open() && !leader_.empty()) overridden_ = false;
-  has_served_ = has_served_ || (!leader_.empty() && log_.point(log_.committed()).term == term_);
+  if (!leader_.empty() && log_.point(log_.committed()).term == term_) {
+    has_served_ = true;
+    if (log_.committed() >= announced()) heard_at_gate_ = {};
+  }
   return {std::exchange(outbox_, {}), next_write(),
           leads() ? leadership_->lingers_until() : std::nullopt,
           leads() ? leadership_->hedges_at() : std::nullopt};
@@ -195,6 +233,15 @@ Status Core::check_override() const {
 void Core::override_gate() {
   if (!std::exchange(overridden_, true) && gate_.heard()) enter_term(term_ + kOverrideTermJump);
   judge_gate();
+}
+
+void Core::shut_gate() {
+  was_cut_ = was_cut_ && !gate_.is_open();
+  forget_leader();
+  vote_ = group_.self;
+  unsynced_votes_.clear();
+  gate_.begin_anew(random_());
+  probe();
 }
 
 void Core::inherit(const BootGate::Answer& predecessor) {

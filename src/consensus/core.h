@@ -17,6 +17,13 @@ struct Stored {
   Point base;
   std::vector<EntryHead> heads;
   bool was_cut = false;  // at damage, just now
+
+  // Nothing is proposed to a leader before its opening is committed, and with it all earlier
+  // entries.
+  bool has_proposal() const {
+    return std::ranges::any_of(heads,
+                               [](const EntryHead& head) { return head.proposal.proposer != 0; });
+  }
 };
 
 // What the disk must hold next: its entries up to `after`, then `entries`. It may be repeated.
@@ -40,7 +47,7 @@ struct Effects {
 
 class Core {
  public:
-  Core(Group group, Tuning tuning, const Stored& stored, uint64_t seed);
+  Core(Group group, Tuning tuning, const Stored& stored, uint64_t seed, Herald& herald);
   Core(const Core&) = delete;
 
   void tick();
@@ -71,6 +78,7 @@ class Core {
   Status hand_over(const NodeName& successor);
   Status check_override() const;
   void override_gate();
+  void shut_gate();
   void inherit(const BootGate::Answer& predecessor);
 
   const Group& group() const { return group_; }
@@ -89,6 +97,8 @@ class Core {
   bool may_stop() const { return leads() ? leadership_->lets_voters_stop() : may_stop_; }
   // How far the present leader's entries have come.
   Position received() const { return agreed_; }
+  // The last of the entries that came with the present leader's opening.
+  Position announced() const { return leads() ? leadership_->announced() : announced_; }
   bool disk_well() const;
   // The leader's history contradicts what this node knows to be committed.
   bool diverged() const { return diverged_; }
@@ -105,11 +115,15 @@ class Core {
     bool trial = false;
     std::set<NodeName> supporters;
     bool has_fresh_supporter = false;
+    Tidings tidings;
   };
 
   // core.cc
   BootGate::Kin kin_of(const Message& message) const;
   void probe();
+  ProbeReply answer(uint64_t nonce) const;
+  Tidings tidings() const;
+  void note_confirmed();
   void judge_gate();
   void enter_term(Term term);
   void forget_leader();
@@ -137,11 +151,15 @@ class Core {
 
   Group group_;
   Tuning tuning_;
+  Herald& herald_;
   std::mt19937_64 random_;
   EntryLog log_;
   BootGate gate_;
   Outbox outbox_;
   bool was_cut_;
+  bool began_with_proposal_;
+  Tidings heard_at_gate_;            // until a leader has announced them
+  std::vector<Position> confirmed_;  // as in a ProbeReply
   uint64_t ticks_ = 0;
   uint64_t lineage_ = 0;
   Condition condition_;
@@ -166,6 +184,7 @@ class Core {
 
   Position agreed_;  // with the leader of `term_`
   Position leader_committed_;
+  Position announced_;
   std::optional<Duration> heartbeat_;
   bool ack_due_ = false;
   std::optional<Point> wanted_base_;

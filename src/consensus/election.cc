@@ -68,14 +68,18 @@ void Core::count_votes() {
   if (campaign_->trial) return stand(false);
   if (stored_.term != term_) return;
   const bool warm = has_served_ && !campaign_->has_fresh_supporter;
+  campaign_->tidings.add(tidings());
+  std::vector<std::string> announcements =
+      herald_.announce(campaign_->tidings, log_.last().log_time);
   campaign_.reset();
   failed_elections_ = 0;
   wanted_base_.reset();
   leader_ = group_.self;
   leader_silent_ticks_ = kLoyaltyTicks;
   const uint64_t epoch = epoch_id(random_(), warm);
-  leadership_.emplace(group_, tuning_, Leadership::Opening{term_, epoch, electorate()}, log_,
-                      outbox_);
+  leadership_.emplace(group_, tuning_,
+                      Leadership::Opening{term_, epoch, electorate(), std::move(announcements)},
+                      log_, outbox_);
 }
 
 void Core::on(const NodeName& from, Term term, const VoteRequest& request) {
@@ -100,7 +104,7 @@ void Core::on(const NodeName& from, Term term, const VoteRequest& request) {
   campaign_.reset();
   reset_election_timer();
   Outbox& queue = stored_.term == term_ ? outbox_ : unsynced_votes_;
-  queue.push_back({from, {term_, VoteReply{request.campaign, true, !has_served_}}});
+  queue.push_back({from, {term_, VoteReply{request.campaign, true, !has_served_, tidings()}}});
 }
 
 void Core::on(const NodeName& from, const VoteReply& reply) {
@@ -111,6 +115,7 @@ void Core::on(const NodeName& from, const VoteReply& reply) {
   }
   if (group_.decides(from, electorate())) campaign_->supporters.insert(from);
   if (reply.is_fresh) campaign_->has_fresh_supporter = true;
+  campaign_->tidings.add(reply.tidings);
   count_votes();
 }
 

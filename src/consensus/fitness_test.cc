@@ -302,7 +302,10 @@ TEST_F(Fitness, AnElectionIsColdIfItRestsOnANodeThatHasJustStarted) {
   cluster.network.tap = [&](auto, std::string& bytes) {
     const raft::Message message = tagged::decode<raft::Message>(bytes).value();
     const auto* append = std::get_if<raft::Append>(&message.body);
-    if (append != nullptr && !append->entries.empty()) epoch = append->entries.back().head.epoch;
+    if (append == nullptr) return;
+    for (const raft::Entry& entry : append->entries) {
+      if (entry.head.epoch != 0) epoch = entry.head.epoch;
+    }
   };
   for (Member* member : {leader, second}) {
     member->kill();

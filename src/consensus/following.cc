@@ -27,6 +27,7 @@ void Core::follow(const NodeName& leader) {
 void Core::on(const NodeName& from, Append& append) {
   if (!intact(append)) return;
   follow(from);
+  announced_ = append.announced;
   heartbeat_ = std::max(heartbeat_, std::optional(append.sent_after));
   if (!log_.holds(append.previous.mark())) return reject(append);
   wanted_base_.reset();

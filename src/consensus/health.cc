@@ -150,6 +150,9 @@ LogStatus ReplicatedLog::Node::status() const {
   status.waiting_for = core_->gate().waiting_for();
   if (core_->gate().heard()) status.floor = core_->gate().floor().position;
   status.voters = core_->voters();
+  for (const NodeName& voter : group_.voters) {
+    if (group_.decides(voter, core_->log().last().membership)) status.deciders.push_back(voter);
+  }
   return status;
 }
 

@@ -2,8 +2,6 @@
 
 #include <functional>
 
-#include "base/wall.h"
-
 namespace weir::raft {
 namespace {
 
@@ -43,7 +41,12 @@ bool Leadership::Follower::reachable() const { return silent_ticks < kUnreachabl
 
 Leadership::Leadership(const Group& group, Tuning tuning, Opening opening, EntryLog& log,
                        Outbox& outbox)
-    : group_(group), tuning_(tuning), opening_(opening), log_(log), outbox_(outbox) {
+    : group_(group),
+      tuning_(tuning),
+      opening_(std::move(opening)),
+      log_(log),
+      outbox_(outbox),
+      announced_(log.last().position + 1 + opening_.announcements.size()) {
   committed_at_ticks_.push_front(log_.committed());
   for (const NodeName& name : group_.other_voters()) {
     Follower& follower = followers_[name] = {.sent = sendable_to(name)};
@@ -258,6 +261,9 @@ void Leadership::append_pending(Clocks clocks) {
     log_time_offset_ = log_.last().log_time - clocks.now;
     append(clocks, {.point = {.membership = opening_.membership}, .epoch = opening_.epoch},
            share(""));
+    for (std::string& payload : opening_.announcements) {
+      append(clocks, {.point = {.membership = membership()}}, share(std::move(payload)));
+    }
     for (auto& [name, follower] : followers_) follower.awaited = log_.last().position;
   }
   if (hand_over_) return;
@@ -329,9 +335,7 @@ void Leadership::append(Clocks clocks, EntryHead head, SharedBytes payload) {
   head.point.position = log_.last().position + 1;
   head.point.term = opening_.term;
   head.point.log_time = clocks.now + *log_time_offset_;
-  const int64_t next_ns = add_saturating(log_.last_wall_ns(), 1);
-  const bool is_near = next_ns <= add_saturating(clocks.wall_ns, kWallStepMax.count());
-  head.wall_ns = is_near ? std::max(clocks.wall_ns, next_ns) : clocks.wall_ns;
+  head.wall_ns = next_wall_ns(log_.last_wall_ns(), clocks.wall_ns);
   head.payload_bytes = payload->size();
   head.point.hash = running_hash(log_.last().hash, head, *payload);
   log_.append({head, std::move(payload)});
@@ -418,7 +422,8 @@ void Leadership::send_append(const NodeName& name, Follower& follower, std::vect
                     .previous_is_base = previous == log_.base().position,
                     .entries = std::move(entries),
                     .committed = log_.committed(),
-                    .sent_after = advanced_at_});
+                    .sent_after = advanced_at_,
+                    .announced = announced_});
 }
 
 void Leadership::send(const NodeName& to, decltype(Message::body) body) {

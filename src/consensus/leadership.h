@@ -39,6 +39,7 @@ class Leadership {
     Term term;
     uint64_t epoch = 0;
     Membership membership;
+    std::vector<std::string> announcements;  // see Herald
   };
 
   Leadership(const Group& group, Tuning tuning, Opening opening, EntryLog& log, Outbox& outbox);
@@ -72,6 +73,7 @@ class Leadership {
   bool confirmed_since(Duration time) const;
   // How far log time is ahead of this node's monotonic clock, once the opening is appended.
   Duration log_time_lead() const { return log_time_offset_.value_or(0ns); }
+  Position announced() const { return announced_; }
   ProposalId taken_from(const NodeName& name) const;
   std::vector<VoterHealth> voters() const;
   // How far the log can be trimmed, up to `wanted`, with no harm to a follower just behind.
@@ -150,6 +152,7 @@ class Leadership {
   Opening opening_;
   EntryLog& log_;
   Outbox& outbox_;
+  Position announced_;                       // the last entry that comes with the opening
   std::optional<Duration> log_time_offset_;  // from the monotonic clock; set by the opening
   Duration advanced_at_{};
   bool disk_well_ = true;

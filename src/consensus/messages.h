@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "consensus/entry.h"
+#include "consensus/herald.h"
 #include "consensus/stamp.h"
 
 namespace weir::raft {
@@ -19,6 +20,10 @@ struct ProbeReply {
   Point last;
   bool leads = false;
   bool whole = false;  // it has no reason to think that its disk has lost anything
+  Tidings tidings;
+  bool has_history = false;         // some entry of its log is known to be committed
+  Duration base_time{};             // the log time of the newest entry that it has trimmed
+  std::vector<Position> confirmed;  // by voter: committed entries that it knew to be on that disk
 };
 
 struct VoteRequest {
@@ -33,6 +38,7 @@ struct VoteReply {
   uint64_t campaign = 0;
   bool granted = false;
   bool is_fresh = false;  // the voter has served no leader since its start
+  Tidings tidings;
 };
 
 // With no entries, asks whether the follower holds `previous`.
@@ -43,6 +49,7 @@ struct Append {
   std::vector<Entry> entries;
   Position committed;
   Duration sent_after{};  // as in a heartbeat
+  Position announced;     // the last entry that came with the leader's opening (see Herald)
 };
 
 struct Reject {

@@ -24,6 +24,9 @@ struct LogMark {
 
 inline constexpr Duration kWallStepMax = 10s;
 
+// The wall time of an entry that follows one of `last_ns`.
+int64_t next_wall_ns(int64_t last_ns, int64_t now_ns);
+
 // Identical on every node.
 struct CommittedEntry {
   Position position;
@@ -71,6 +74,8 @@ struct LogStatus {
   bool saves = false;  // as far as this node can tell, a proposal made here would succeed
   std::vector<VoterHealth> voters;  // this node too; empty while no leader is known
   std::vector<Alarm> alarms;
+  // By this node's own log: the nodes whose votes and disks count.
+  std::vector<NodeName> deciders;
 
   bool is_in_step() const {
     return (role == LogRole::leader || role == LogRole::follower) && !leader.empty();

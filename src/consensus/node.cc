@@ -25,11 +25,8 @@ raft::Group group_of(const NodeName& self, std::vector<NodeName> voters) {
   return {self, std::move(voters)};
 }
 
-// Nothing is proposed to a leader before its opening is committed, and with it all earlier entries.
 uint64_t first_epoch_of(const raft::Stored& stored) {
-  const auto is_proposal = [](const raft::EntryHead& head) { return head.proposal.proposer != 0; };
-  const bool is_known =
-      stored.base.position == Position{} && std::ranges::any_of(stored.heads, is_proposal);
+  const bool is_known = stored.base.position == Position{} && stored.has_proposal();
   return is_known ? stored.heads.front().epoch : 0;
 }
 
@@ -124,7 +121,7 @@ void ReplicatedLog::Node::on_opened(bool cut_at_damage,
   core_.emplace(group_,
                 raft::Tuning{options_.tick, options_.vote_out_after, options_.append_bytes_max,
                              options_.idle_heartbeat_ticks},
-                opened->stored, environment_.runtime.random());
+                opened->stored, environment_.runtime.random(), application_);
   if (!knows_replacements_.has_value())
     knows_replacements_ = core_->log().last().position > Position{};
   wary_until_ = environment_.runtime.now() + kWaryTicks * options_.tick;
@@ -386,7 +383,8 @@ void ReplicatedLog::Node::advance() {
   if (core_) {
     if (applied_point_) core_->trim(trim_wanted_);
     Runtime& runtime = environment_.runtime;
-    raft::Effects effects = core_->advance({runtime.now(), runtime.wall_ns()});
+    raft::Effects effects =
+        core_->advance({runtime.now(), application_.entry_wall_ns(runtime.wall_ns())});
     // Loads go onto the lane first, as the write may trim or replace what they read.
     send(std::move(effects.messages));
     if (effects.write) write(*std::move(effects.write));

@@ -23,6 +23,8 @@ class ReplicatedLog::Node {
   Stamp stamp_for(const NodeName& voter) const { return reverts_.stamp_for(voter); }
   void hear_stamp(const NodeName& voter, const Stamp& stamp);
   void doubt_disk();
+  void shut_gate();
+  void abandon_proposals(const Status& cause) { proposals_.abandon_all(cause); }
   void set_ailing(bool ailing) { ailing_ = ailing; }
   void prepare_to_stop() { stopping_ = true; }
   bool may_stop() const;

@@ -15,6 +15,7 @@ void ReplicatedLog::propose(SharedBytes payload, Callback<Result<Position>> done
   node_->propose(std::move(payload), std::move(done), std::move(asker));
 }
 
+void ReplicatedLog::abandon_proposals(const Status& cause) { node_->abandon_proposals(cause); }
 void ReplicatedLog::trim(Position position) { node_->trim(position); }
 void ReplicatedLog::pause_applying(bool paused) { node_->pause_applying(paused); }
 void ReplicatedLog::set_ailing(bool ailing) { node_->set_ailing(ailing); }
@@ -32,6 +33,7 @@ void ReplicatedLog::hear_stamp(const NodeName& voter, const Stamp& stamp) {
 }
 
 void ReplicatedLog::doubt_disk() { node_->doubt_disk(); }
+void ReplicatedLog::shut_gate() { node_->shut_gate(); }
 Status ReplicatedLog::hand_over(const NodeName& successor) { return node_->hand_over(successor); }
 Status ReplicatedLog::override_gate() { return node_->override_gate(); }
 Status ReplicatedLog::check_override() const { return node_->check_override(); }

@@ -7,6 +7,7 @@
 #include "base/environment.h"
 #include "base/metrics.h"
 #include "consensus/asker.h"
+#include "consensus/herald.h"
 #include "consensus/model.h"
 #include "consensus/stamp.h"
 
@@ -41,10 +42,8 @@ class ReplicatedLog {
     uint64_t room_bytes = 0;  // as for RecordLog
   };
 
-  class Application {
+  class Application : public Herald {
    public:
-    virtual ~Application() = default;
-
     // Every committed entry after the snapshot, once and in order, the log's own entries included.
     virtual void apply(const CommittedEntry& entry) = 0;
 
@@ -62,6 +61,9 @@ class ReplicatedLog {
 
     // Whether the node that is not needed to commit this entry may get it up to 4 ticks late.
     virtual bool is_routine(std::string_view /*payload*/) const { return false; }
+
+    // On the leader: the wall time for an entry that is appended at `now_ns`.
+    virtual int64_t entry_wall_ns(int64_t now_ns) const { return now_ns; }
 
     virtual void role_changed(LogRole /*role*/) {}
 
@@ -91,6 +93,8 @@ class ReplicatedLog {
   // its asker has left, no leader is offered it again. A ticket that has ended gives `aborted` if
   // this node can tell at once, and otherwise `unavailable`.
   void propose(SharedBytes payload, Callback<Result<Position>> done, Asker asker = {});
+  // Offers no leader the proposals that wait here. Each ends with `cause` once it has expired.
+  void abandon_proposals(const Status& cause);
 
   // The application's state up to `position` is durable, and peers can `catch_up` from it.
   void trim(Position position);
@@ -124,6 +128,9 @@ class ReplicatedLog {
   // This machine may have been put back to a snapshot. The node passes its gate again, and waiting
   // proposals end as `unavailable`.
   void doubt_disk();
+  // The node takes no part until it has passed its gate again. From then on it serves only a leader
+  // that has heard the notices (see Herald) which it or its peers have now.
+  void shut_gate();
 
   // Starts to pass the leadership to `successor`, or if that is empty to the best fit peer.
   // Refused if this node does not lead or there is no such fit peer.

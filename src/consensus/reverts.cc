@@ -16,6 +16,12 @@ void ReplicatedLog::Node::doubt_disk() {
   open(true);
 }
 
+void ReplicatedLog::Node::shut_gate() {
+  if (!core_) return;
+  core_->shut_gate();
+  wake();
+}
+
 void ReplicatedLog::Node::change_proposer() {
   proposals_.start_over(environment_.runtime.random() | 1);
 }

@@ -1,6 +1,4 @@
-// Whole groups under random faults, from a seed. WEIR_SEEDS=FIRST:COUNT runs other seeds.
-#include <absl/strings/str_split.h>
-
+// Whole groups under random faults, from a seed.
 #include "consensus/test_cluster.h"
 
 namespace weir::testing {
@@ -60,6 +58,7 @@ class Storm {
     for (const VoterHealth& voter : cluster_.await_leader()->log->status().voters) {
       EXPECT_TRUE(voter.fit && !voter.voted_out) << voter.name << describe();
     }
+    EXPECT_TRUE(may_announce_loss_ || !cluster_.announced.after_loss) << "a false alarm";
     coverage_.entries += cluster_.history.last().value;
   }
 
@@ -238,6 +237,8 @@ class Storm {
     if (amnesiac_ != nullptr && amnesiac_ != &member) return;
     amnesiac_ = &member;
     ++coverage_.lost_disks;
+    // A node that has yet to get its first entry looks like one that has lost them all.
+    may_announce_loss_ = may_announce_loss_ || !has_spread_;
     crash(member, true);
     fake::Disk& disk = member.machine.disk;
     if (dice_.chance(0.7)) return disk.restore(dice_.chance(0.7) ? backups_[&member] : Image());
@@ -251,6 +252,12 @@ class Storm {
   void observe() {
     for (Member& member : cluster_.members) {
       ASSERT_FALSE(member.is(LogRole::stopped)) << member.log->status().alarms.at(0).message;
+    }
+    for (const Member& member : cluster_.members) {
+      if (has_spread_ || !member.is(LogRole::leader)) continue;
+      has_spread_ = std::ranges::none_of(member.log->status().voters, [](const VoterHealth& one) {
+        return one.synced == Position{};
+      });
     }
     if (amnesiac_ == nullptr || !amnesiac_->log || amnesiac_->is(LogRole::gated)) return;
     if (long_dead_ != nullptr) ++coverage_.boots_as_a_pair;
@@ -266,16 +273,12 @@ class Storm {
   std::map<Member*, Image> backups_;
   Member* amnesiac_ = nullptr;
   Member* long_dead_ = nullptr;
+  bool has_spread_ = false;  // every disk has had an entry
+  bool may_announce_loss_ = false;
 };
 
 TEST(Simulation, OneHistorySurvivesEveryFaultAndTheGroupRecovers) {
-  uint64_t first = 0;
-  uint64_t count = 200;
-  if (const char* seeds = std::getenv("WEIR_SEEDS")) {
-    const std::pair<std::string, std::string> range = absl::StrSplit(seeds, ':');
-    first = std::stoull(range.first);
-    count = std::stoull(range.second);
-  }
+  const auto [first, count] = seeds_to_run(200);
   Coverage coverage;
   for (uint64_t seed = first; seed < first + count && !HasFailure(); ++seed) {
     for (const bool routine : {false, true}) {

@@ -1,6 +1,7 @@
 // For tests: replicated logs on simulated machines, under an application that checks them.
 #pragma once
 
+#include <absl/strings/str_split.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -10,6 +11,14 @@
 #include "fake/machine.h"
 
 namespace weir::testing {
+
+// The first seed of a simulation, and how many. WEIR_SEEDS=FIRST:COUNT runs others.
+inline std::pair<uint64_t, uint64_t> seeds_to_run(uint64_t count) {
+  const char* seeds = std::getenv("WEIR_SEEDS");
+  if (seeds == nullptr) return {0, count};
+  const std::pair<std::string, std::string> range = absl::StrSplit(seeds, ':');
+  return {std::stoull(range.first), std::stoull(range.second)};
+}
 
 // The one history that every node must apply.
 class History {
@@ -27,7 +36,7 @@ class History {
     if (entry.payload->empty()) return;
     EXPECT_TRUE(positions_.emplace(*entry.payload, entry.position).second) << "applied twice";
     const auto life = lives.find(*entry.payload);
-    if (life == lives.end()) return;
+    if (life == lives.end() || !lives_checked_) return;
     EXPECT_GE(life->second.ended, newest_began_) << "an expired proposal follows a later one";
     newest_began_ = std::max(newest_began_, life->second.began);
   }
@@ -39,6 +48,13 @@ class History {
   };
   std::map<std::string, Life> lives;
 
+  // After a fault that the log does not survive.
+  void forget_after(Position position) {
+    entries_.resize(position.value);
+    std::erase_if(positions_, [&](const auto& one) { return one.second > position; });
+    lives_checked_ = false;
+  }
+
   Position last() const { return {entries_.size()}; }
   Position position_of(const std::string& payload) const {
     return positions_.contains(payload) ? positions_.at(payload) : Position();
@@ -48,6 +64,7 @@ class History {
   std::vector<CommittedEntry> entries_;
   std::map<std::string, Position> positions_;
   Duration newest_began_{};
+  bool lives_checked_ = true;
 };
 
 class Cluster;
@@ -78,11 +95,14 @@ class Member final : public ReplicatedLog::Application {
   void catch_up(LogMark target, const std::vector<NodeName>& peers,
                 Callback<Result<LogMark>> done) override;
   bool is_routine(std::string_view payload) const override;
+  std::set<std::string> notices() const override { return own_notices; }
+  std::vector<std::string> announce(const Tidings& tidings, Duration log_time) override;
 
   fake::Machine machine;
   std::unique_ptr<ReplicatedLog> log;
   LogMark applied;
   int catch_ups = 0;
+  std::set<std::string> own_notices;
 
  private:
   bool store(LogMark mark) {
@@ -160,6 +180,7 @@ class Cluster {
   std::deque<Member> members;
   History history;
   bool entries_are_routine = false;
+  Tidings announced;  // by any leader, in entries that have been applied
 
  private:
   uint64_t proposed_ = 0;
@@ -184,6 +205,21 @@ inline void Member::apply(const CommittedEntry& entry) {
   EXPECT_EQ(entry.position, applied.position + 1);
   applied = {entry.position, entry.hash};
   cluster_.history.applied(entry);
+  const std::string& payload = *entry.payload;
+  if (payload.starts_with("loss ")) cluster_.announced.after_loss = true;
+  if (payload.starts_with("notice ")) {
+    cluster_.announced.notices.insert(payload.substr(payload.rfind(' ') + 1));
+  }
+}
+
+inline std::vector<std::string> Member::announce(const Tidings& tidings, Duration /*log_time*/) {
+  std::vector<std::string> payloads;
+  payloads.reserve(tidings.notices.size() + 1);
+  for (const std::string& notice : tidings.notices) {
+    payloads.push_back(fmt::format("notice {} {}", machine.random(), notice));
+  }
+  if (tidings.after_loss) payloads.push_back(fmt::format("loss {}", machine.random()));
+  return payloads;
 }
 
 inline bool Member::is_routine(std::string_view /*payload*/) const {

@@ -13,10 +13,12 @@ constexpr Duration kYieldPatience = 5s;
 
 }  // namespace
 
-Lead::Lead(Runtime& runtime, Replica& replica, Senders& sender, Duration tick)
+Lead::Lead(Runtime& runtime, Replica& replica, Senders& sender, const Interims& interims,
+           Duration tick)
     : runtime_(runtime),
       replica_(replica),
       sender_(sender),
+      interims_(interims),
       tick_(tick),
       rhythm_(tick),
       leader_known_at_(runtime.now()),
@@ -28,9 +30,16 @@ void Lead::role_changed(LogRole role) {
   const State next = role == LogRole::gated ? State::gated : State::following;
   if (std::exchange(state_, next) == State::sending) sender_.follow();
   if (role != LogRole::leader) return;
-  state_ = State::opening;
+  state_ = State::settling;
   leader_known_at_ = runtime_.now();
   begin_ticks();
+  begin_sending();
+}
+
+// A file says that all which was saved before it was made has been sent.
+void Lead::begin_sending() {
+  if (state_ != State::settling || !interims_.check_settled().ok()) return;
+  state_ = State::opening;
   // The manifest names the sender's epoch, which the store learns from a span.
   replica_.when_stored(leadership_.guard([this] {
     state_ = State::sending;
@@ -44,9 +53,12 @@ void Lead::keep_house() {
   const LogStatus log = replica_.log().status();
   if (log.role != LogRole::candidate && !log.leader.empty()) leader_known_at_ = runtime_.now();
   if (!leads()) sender_.tick();
+  begin_sending();
 }
 
-bool Lead::has_quorum() const { return runtime_.now() - leader_known_at_ < kQuorumPatience; }
+bool Lead::has_quorum() const {
+  return runtime_.now() - leader_known_at_ < kQuorumPatience && state_ != State::settling;
+}
 
 void Lead::begin_ticks() {
   ticks_.emplace(runtime_, tick_, [this] { tick(); });

@@ -3,6 +3,7 @@
 
 #include "base/metronome.h"
 #include "link/paths/senders.h"
+#include "plant/interim/interims.h"
 #include "plant/replica/write_rhythm.h"
 #include "plant/room/dropped_rows.h"
 
@@ -13,14 +14,16 @@ class Lead {
   enum class State : uint8_t {
     gated,
     following,  // or standing, or stopped
+    settling,   // it leads and closes ticks, but its log lacks writes that were held
     opening,    // it leads and closes ticks, but its store has yet to learn of its epoch
     sending,
   };
 
-  Lead(Runtime& runtime, Replica& replica, Senders& sender, Duration tick);
+  Lead(Runtime& runtime, Replica& replica, Senders& sender, const Interims& interims,
+       Duration tick);
 
   State state() const { return state_; }
-  // Whether this node has known a leader in the last few seconds.
+  // Whether this node has known a leader in the last few seconds, and keeps no data back itself.
   bool has_quorum() const;
 
   void role_changed(LogRole role);
@@ -33,13 +36,15 @@ class Lead {
   void yield_if_evicted();
 
  private:
-  bool leads() const { return state_ >= State::opening; }
+  bool leads() const { return state_ >= State::settling; }
+  void begin_sending();
   void begin_ticks();
   void tick();
 
   Runtime& runtime_;
   Replica& replica_;
   Senders& sender_;
+  const Interims& interims_;
   Duration tick_;
   State state_ = State::gated;
   WriteRhythm rhythm_;

@@ -1,6 +1,7 @@
 #include "plant/peer_commands.h"
 
 #include "base/log.h"
+#include "plant/possible_loss.h"
 
 namespace weir {
 
@@ -100,7 +101,13 @@ void PeerCommands::audit_late() {
                                  : fmt::format("{} is now at {}{}", node, now_at,
                                                now_at == url ? "" : ", in place of " + url);
   is_auditing_ = true;
-  act({actor, action, detail}, lifetime_.guard([this](const Status& saved) {
+  Act audit{actor, action, detail};
+  if (action == "override") {
+    audit.note = possible_loss_note(
+        "after an override, " + detail,
+        std::max(replica_.log().log_time(), replica_.store().applied().log_time));
+  }
+  act(audit, lifetime_.guard([this](const Status& saved) {
     is_auditing_ = false;
     if (saved.ok()) unaudited_.drop_oldest();
   }));

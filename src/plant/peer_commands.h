@@ -23,6 +23,8 @@ class PeerCommands {
   // Without a leader the news goes by the nodes' reports.
   void replace(const std::string& actor, const NodeName& node, const std::string& url,
                Callback<Status> done);
+  // Whether a peer has just said that it knows of no later change to that token.
+  Result<bool> is_vouched_for(const std::string& actor) const;
   // `then` runs once the commands so far would be audited even after a restart.
   void when_noted(Task then) { unaudited_.save(std::move(then)); }
 
@@ -35,7 +37,6 @@ class PeerCommands {
   const PeerAddresses& addresses() const { return addresses_; }
 
  private:
-  Result<bool> is_vouched_for(const std::string& actor) const;
   void retry_overrides();
   void audit_late();
   void follow_witnesses();

@@ -5,6 +5,9 @@
 namespace weir {
 namespace {
 
+// Most interims are short, and are moved into the log well within this time.
+constexpr Duration kSettlingPatience = 2s;
+
 // A code rounds its range up by at most a hundredth.
 bool asks_beyond_the_end(const Store& store, std::string_view code) {
   const Result<Range> asked = parse_resend_code(store.source(), store.lineage(), code);
@@ -22,16 +25,18 @@ Result<std::unique_ptr<Plant>> Plant::open(Environment environment, PlantOptions
   auto clock = std::make_unique<SiteClock>(environment, options.replica.log.voters);
   const Environment timed{*clock, environment.fs, environment.transport};
   WEIR_ASSIGN(auto replica, Replica::open(timed, options.replica));
-  return std::unique_ptr<Plant>(
-      new Plant(std::move(clock), timed, std::move(options), std::move(replica)));
+  WEIR_ASSIGN(auto copies, interim::Copies::open(timed, options.replica.folder + "/interims"));
+  return std::unique_ptr<Plant>(new Plant(std::move(clock), timed, std::move(options),
+                                          std::move(replica), std::move(copies)));
 }
 
 Plant::Plant(std::unique_ptr<SiteClock> clock, Environment environment, PlantOptions options,
-             std::unique_ptr<Replica> replica)
+             std::unique_ptr<Replica> replica, interim::Copies copies)
     : clock_(std::move(clock)),
       environment_(environment),
       options_(std::move(options)),
       replica_(std::move(replica)),
+      interims_(environment, *replica_, std::move(copies), options_.replica.log.proposal_timeout),
       commands_(environment, *replica_, options_.replica.folder, options_.peer_urls),
       replacements_(environment, *replica_, options_.replaced_file),
       register_saver_(environment.runtime, *replica_),
@@ -45,7 +50,7 @@ Plant::Plant(std::unique_ptr<SiteClock> clock, Environment environment, PlantOpt
                     options_.sender.budget.outage + 2 * options_.sender.budget.catch_up),
       evictor_(environment.runtime, *replica_, sender_, disk_room_, options_.sender.budget),
       time_(*clock_, *replica_, [this](auto done) { read_whole(std::move(done)); }),
-      lead_(environment.runtime, *replica_, sender_, options_.sender.budget.tick()),
+      lead_(environment.runtime, *replica_, sender_, interims_, options_.sender.budget.tick()),
       stall_relief_(environment.runtime, *replica_, sender_, options_.sender, options_.twins) {}
 
 void Plant::start(RegisterListener listener) {
@@ -56,7 +61,10 @@ void Plant::start(RegisterListener listener) {
                    .write_came = [this] { lead_.write_came(); },
                    .write_saved = [this](uint64_t bytes) { disk_room_.note_saved(bytes); },
                    .tick_closed = [this](const ClosedTick& tick) { disk_room_.note_tick(tick); },
-                   .register_changed = std::bind_front(&Plant::register_changed, this)});
+                   .register_changed = std::bind_front(&Plant::register_changed, this),
+                   .notices = std::bind_front(&Interims::notices, &interims_),
+                   .announce = std::bind_front(&Interims::announce, &interims_),
+                   .entry_wall_ns = std::bind_front(&Interims::entry_wall_ns, &interims_)});
   sender_.start();
   keep_house();
 }
@@ -87,16 +95,34 @@ void Plant::write(SharedBytes entry, Callback<Status> done, Asker asker) {
     }));
   }
   if (!holds_untimed_samples(*entry)) {
-    return replica_->submit(std::move(entry), std::move(done), std::move(asker));
+    return save(std::move(entry), std::move(done), std::move(asker));
   }
   asker.asked_at = asker.asked_at.value_or(environment_.runtime.now());
-  time_.vouch_for_stamp(knows_registers(),
+  time_.vouch_for_stamp(knows_registers() || interims_.takes_writes(),
                         [this, entry = std::move(entry), done = std::move(done),
                          asker = std::move(asker)](const Status& vouched) mutable {
                           if (!vouched.ok())
                             return done(at("nothing was saved, since a line has no time", vouched));
-                          replica_->submit(std::move(entry), std::move(done), std::move(asker));
+                          save(std::move(entry), std::move(done), std::move(asker));
                         });
+}
+
+void Plant::save(SharedBytes entry, Callback<Status> done, Asker asker) {
+  if (holds_samples(*entry) && interims_.takes_writes()) {
+    const NameLimits limits{options_.series_max + excused_series(), options_.name_bytes_max};
+    return interims_.write(std::move(entry), limits, std::move(done), asker);
+  }
+  if (interims_.check_settled().ok() || !(holds_samples(*entry) || holds_deletion(*entry))) {
+    return replica_->submit(std::move(entry), std::move(done), std::move(asker));
+  }
+  asker.asked_at = asker.asked_at.value_or(environment_.runtime.now());
+  const Duration deadline = *asker.asked_at + kSettlingPatience;
+  interims_.when_settled(deadline, [this, entry = std::move(entry), done = std::move(done),
+                                    asker = std::move(asker)]() mutable {
+    const Status settled = interims_.check_settled();
+    if (!settled.ok()) return done(at("nothing was saved", settled));
+    save(std::move(entry), std::move(done), std::move(asker));
+  });
 }
 
 // This node must have room, since only it knows what it has just let in. So must one peer, for a
@@ -134,7 +160,14 @@ void Plant::read(Callback<Result<SnapshotPtr>> done) {
   if (role() == LogRole::gated || role() == LogRole::stopped) {
     return done(unavailable("this node is {}", name_of(role())));
   }
-  replica_->read(std::move(done));
+  replica_->read([this, done = std::move(done)](Result<SnapshotPtr> snapshot) mutable {
+    if (!snapshot.ok() || interims_.check_settled().ok()) return done(std::move(snapshot));
+    interims_.when_settled(environment_.runtime.now() + kSettlingPatience,
+                           [this, done = std::move(done)]() mutable {
+                             const Status settled = interims_.check_settled();
+                             settled.ok() ? read(std::move(done)) : done(settled);
+                           });
+  });
 }
 
 void Plant::read_whole(Callback<Result<SnapshotPtr>> done, Lost lost) {
@@ -145,7 +178,9 @@ void Plant::read_whole(Callback<Result<SnapshotPtr>> done, Lost lost) {
 }
 
 Status Plant::takes_writes() const {
+  if (interims_.takes_writes()) return has_room_for(0) ? ok() : unavailable("the disk is full");
   if (!replica_->log().status().is_in_step()) return unavailable("no quorum");
+  WEIR_TRY(interims_.check_settled());
   if (!has_room_for(0)) return unavailable("the disk is full");
   if (!replica_->failure().ok() || !replica_->log().status().saves) {
     return unavailable("this node cannot save writes; see its alarms");
@@ -156,6 +191,10 @@ Status Plant::takes_writes() const {
 bool Plant::knows_registers() const {
   const LogStatus log = replica_->log().status();
   return log.is_in_step() && !log.catching_up && log.applied >= log.floor;
+}
+
+bool Plant::holds_writes_of(const std::string& writer) const {
+  return interims_.takes_writes() && commands_.is_vouched_for(writer).value_or(false);
 }
 
 void Plant::refresh_registers(Callback<Status> done) {
@@ -217,6 +256,7 @@ void Plant::role_changed(LogRole role) {
     replica_->submit(encode_entry(Note{kFormatsRegister, std::to_string(format_levels().known)}),
                      [](const Status&) {});
   }
+  interims_.role_changed(role);
   lead_.role_changed(role);
 }
 
@@ -226,6 +266,8 @@ void Plant::register_changed(const std::string& name, const std::string& value) 
   } else if (name == kFormatsRegister) {
     raise_formats_in_force(parse_setting<uint64_t>(value).value_or(0));
     register_saver_.note_change();
+  } else if (name.starts_with(kInterimPrefix) || name.starts_with(kMovedPrefix)) {
+    if (interims_.register_changed(name, value)) register_saver_.note_change();
   } else if (name == kRetiredRegister) {
     retired_.hear(value);
   } else if (name == kHeldUpRegister) {
@@ -255,12 +297,14 @@ void Plant::send_report() {
 }
 
 void Plant::renew_tickets() {
-  const std::optional<LogMoment> moment = replica_->log().moment();
+  const std::optional<LogMoment> moment =
+      interims_.takes_writes() ? interims_.moment() : replica_->log().moment();
   // The clock is read second, since a ticket must not be ahead of the log.
   if (moment) tickets_.set(*moment, environment_.runtime.now());
 }
 
 void Plant::keep_house() {
+  interims_.tick(disk_room_.fits_write(0));
   lead_.keep_house();
   renew_tickets();
   commands_.tick();

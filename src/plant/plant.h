@@ -107,6 +107,8 @@ class Plant final : private SenderHost {
   bool knows_registers() const;
   // Whether this node leads, or has had the leader's registers in the last few seconds.
   bool hears_leader() const;
+  // Whether writes go to an interim, and the other node there knows no later state of this token.
+  bool holds_writes_of(const std::string& writer) const;
   // Succeeds once the listener has heard of all that was saved before this call. Needs a quorum.
   void refresh_registers(Callback<Status> done);
   // Of the whole plant, as far as this node has heard. This is what the office sees.
@@ -121,13 +123,14 @@ class Plant final : private SenderHost {
 
  private:
   Plant(std::unique_ptr<SiteClock> clock, Environment environment, PlantOptions options,
-        std::unique_ptr<Replica> replica);
+        std::unique_ptr<Replica> replica, interim::Copies copies);
 
   void note(std::string cursors) override;
   void hand_over() override { lead_.hand_over_for_outbox(); }
   Duration log_time() const override { return replica_->log().log_time(); }
   bool has_quorum() const override { return lead_.has_quorum(); }
 
+  void save(SharedBytes entry, Callback<Status> done, Asker asker);
   void role_changed(LogRole role);
   void register_changed(const std::string& name, const std::string& value);
   void send_report();
@@ -146,6 +149,7 @@ class Plant final : private SenderHost {
   Environment environment_;  // with `clock_` as its runtime
   PlantOptions options_;
   std::unique_ptr<Replica> replica_;
+  Interims interims_;
   PeerCommands commands_;
   KnownReplacements replacements_;
   RegisterSaver register_saver_;

@@ -2,6 +2,7 @@
 #include "base/printable.h"
 #include "base/version.h"
 #include "plant/plant.h"
+#include "plant/possible_loss.h"
 #include "store/upkeep/retention_control.h"
 
 namespace weir {
@@ -50,6 +51,12 @@ std::vector<Alarm> Plant::own_alarms() const {
   }
   if (std::optional<Alarm> alarm = path_alarm(environment_.transport.self(), replica_->reports()))
     alarms.push_back(*std::move(alarm));
+  if (std::optional<Alarm> alarm = interims_.alarm()) alarms.push_back(*std::move(alarm));
+  if (std::optional<Alarm> alarm = possible_loss_alarm(
+          replica_->registers(), std::max(log_time(), replica_->store().applied().log_time),
+          options_.sender.budget.outage)) {
+    alarms.push_back(*std::move(alarm));
+  }
   if (std::optional<Alarm> alarm = evictor_.alarm()) alarms.push_back(*std::move(alarm));
   if (std::optional<Alarm> alarm = disk_judge_.alarm(environment_.transport.self()))
     alarms.push_back(*std::move(alarm));

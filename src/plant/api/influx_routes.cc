@@ -151,7 +151,7 @@ class WriteHandler {
   // On the loop. A node that is cut off may have missed a revocation, and the write would be saved
   // as soon as it returns.
   void check_not_revoked(const std::string& writer, Callback<Status> done) {
-    if (plant_.hears_leader()) return done(ok());
+    if (plant_.hears_leader() || plant_.holds_writes_of(writer)) return done(ok());
     plant_.refresh_registers([this, writer, known = tokens_.find(writer),
                               done = std::move(done)](const Status& refreshed) mutable {
       if (!refreshed.ok() || (known && tokens_.find(writer) == known)) return done(refreshed);

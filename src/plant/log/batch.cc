@@ -183,6 +183,11 @@ Status check_room(std::string_view batch, const Catalog& catalog, SeriesId serie
   return unavailable("other writes took the last room for new series; nothing was saved");
 }
 
+std::vector<SeriesView> names_of(std::string_view batch) {
+  ByteReader in(batch);
+  return read_names(in).list;
+}
+
 Status apply_batch(std::string_view batch, Catalog& catalog, SeriesId& series_count, Rows& rows) {
   const size_t first_row = rows.size();
   const size_t first_text = rows.texts.size();

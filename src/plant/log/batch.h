@@ -122,6 +122,9 @@ inline void BatchWriter::add(SeriesRef series, int64_t time_ns, ValueType type, 
 Status check_room(std::string_view batch, const Catalog& catalog, SeriesId series_count,
                   uint64_t name_bytes, uint64_t name_bytes_max);
 
+// The series that a batch carries by name. They point into it.
+std::vector<SeriesView> names_of(std::string_view batch);
+
 // Appends a batch's samples to `rows`, without positions. The log has registered `series_count`
 // series so far; further ones are counted there, and added to `catalog` unless it is ahead. A
 // malformed batch is `corrupt`, and changes nothing.

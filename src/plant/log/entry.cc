@@ -16,7 +16,8 @@ enum class Kind : uint8_t {
   samples_with_limit = 6,
   packed_act = 7,
   act = 8,
-  untimed_samples = 9
+  untimed_samples = 9,
+  interim_writes = 10
 };
 
 template <class T>
@@ -50,10 +51,14 @@ SharedBytes encode_entry(const Act& act) {
   return share(wire::encode(Kind::act) + tagged::encode(act));
 }
 SharedBytes encode_entry(const Sealed& sealed) { return encode_as(Kind::sealed, sealed); }
+SharedBytes encode_entry(const InterimWrites& writes) {
+  return share(wire::encode(Kind::interim_writes) + tagged::encode(writes));
+}
 
 bool holds_samples(std::string_view payload) {
   return payload.starts_with(static_cast<char>(Kind::samples)) ||
          payload.starts_with(static_cast<char>(Kind::samples_with_limit)) ||
+         payload.starts_with(static_cast<char>(Kind::interim_writes)) ||
          holds_untimed_samples(payload);
 }
 
@@ -63,6 +68,11 @@ bool holds_untimed_samples(std::string_view payload) {
 
 bool holds_tick(std::string_view payload) {
   return payload.starts_with(static_cast<char>(Kind::tick));
+}
+
+bool holds_deletion(std::string_view payload) {
+  return payload.starts_with(static_cast<char>(Kind::act)) &&
+         tagged::decode<Act>(payload.substr(1)).value_or(Act{}).deletion.has_value();
 }
 
 Result<PlantEntry> decode_entry(std::string_view payload) {
@@ -82,6 +92,8 @@ Result<PlantEntry> decode_entry(std::string_view payload) {
       return as_entry(wire::decode<Act>(rest));
     case Kind::act:
       return as_entry(tagged::decode<Act>(rest));
+    case Kind::interim_writes:
+      return as_entry(tagged::decode<InterimWrites>(rest));
     case Kind::sealed:
       return as_entry(wire::decode<Sealed>(rest));
     case Kind::samples_with_limit:

@@ -53,17 +53,31 @@ struct Samples {
   std::optional<Stamping> stamping;                  // unless every row has its time
 };
 
-using PlantEntry = std::variant<Samples, Tick, Note, Act, Sealed>;
+// A write that two nodes saved outside the log (plant/interim/interim.h).
+struct InterimWrite {
+  int64_t wall_ns = 0;
+  SharedBytes entry;  // of samples
+};
+
+// They are acknowledged already, so no limit on series refuses them.
+struct InterimWrites {
+  std::vector<InterimWrite> writes;
+  Note moved;
+};
+
+using PlantEntry = std::variant<Samples, Tick, Note, Act, Sealed, InterimWrites>;
 
 SharedBytes encode_entry(const BatchWriter& batch);
 SharedBytes encode_entry(const Tick& tick);
 SharedBytes encode_entry(const Note& note);
 SharedBytes encode_entry(const Act& act);
 SharedBytes encode_entry(const Sealed& sealed);
+SharedBytes encode_entry(const InterimWrites& writes);
 
 bool holds_samples(std::string_view payload);
 bool holds_untimed_samples(std::string_view payload);
 bool holds_tick(std::string_view payload);
+bool holds_deletion(std::string_view payload);
 // `too_new` for a kind that a later release has added. The result points into `payload`.
 Result<PlantEntry> decode_entry(std::string_view payload);
 

@@ -19,15 +19,16 @@ void reserve_like(Rows& rows, const Rows& previous) {
   rows.bits.reserve(size);
 }
 
+}  // namespace
+
 // The node that took the lines has checked its clock against a peer's, and against the last time
 // given. The leader has not.
-Status check_stamp(int64_t stamp_ns, int64_t about_ns) {
-  const auto [earlier_ns, later_ns] = std::minmax(stamp_ns, about_ns);
+Status check_stamp(const Samples& samples, int64_t wall_ns) {
+  if (!samples.stamping) return ok();
+  const auto [earlier_ns, later_ns] = std::minmax(wall_ns, samples.stamping->about_ns);
   if (later_ns <= add_saturating(earlier_ns, kWallStepMax.count())) return ok();
   return unavailable("nothing was saved, since a line has no time and the leader's clock differs");
 }
-
-}  // namespace
 
 StateMachine::StateMachine(const Start& start, Catalog& catalog) : catalog_(catalog) {
   open_.contents.header = {.source = start.source,
@@ -54,19 +55,35 @@ Result<std::optional<ClosedTick>> StateMachine::apply(const CommittedEntry& entr
 }
 
 Result<bool> StateMachine::take(const Samples& samples, const CommittedEntry& entry) {
+  WEIR_TRY(check_stamp(samples, entry.wall_ns));
+  WEIR_TRY(check_room(samples.batch, catalog_, open_.contents.header.series_after, name_bytes_,
+                      samples.name_bytes_max));
+  WEIR_TRY(add_rows(samples, entry.wall_ns));
+  return tick_bytes_ >= kTickBytesMax;
+}
+
+Result<bool> StateMachine::take(const InterimWrites& writes, const CommittedEntry& /*entry*/) {
+  for (const InterimWrite& write : writes.writes) {
+    const Result<PlantEntry> decoded = decode_entry(*write.entry);
+    const Samples* samples = decoded.ok() ? std::get_if<Samples>(&*decoded) : nullptr;
+    // A malformed one changes nothing, and must not cost the others their place.
+    if (samples != nullptr) add_rows(*samples, write.wall_ns).IgnoreError();
+  }
+  return tick_bytes_ >= kTickBytesMax;
+}
+
+Status StateMachine::add_rows(const Samples& samples, int64_t wall_ns) {
   SeriesId& series_count = open_.contents.header.series_after;
   const SeriesId first_new = series_count;
-  if (samples.stamping) WEIR_TRY(check_stamp(entry.wall_ns, samples.stamping->about_ns));
-  WEIR_TRY(check_room(samples.batch, catalog_, series_count, name_bytes_, samples.name_bytes_max));
   const size_t first_row = open_.rows.size();
   WEIR_TRY(apply_batch(samples.batch, catalog_, series_count, open_.rows));
   if (samples.stamping) {
     std::ranges::replace(std::span(open_.rows.time_ns).subspan(first_row), kUntimedNs,
-                         entry.wall_ns - entry.wall_ns % samples.stamping->unit_ns);
+                         wall_ns - wall_ns % samples.stamping->unit_ns);
   }
   count_names_from(first_new);
   tick_bytes_ += samples.batch.size();
-  return tick_bytes_ >= kTickBytesMax;
+  return ok();
 }
 
 Result<bool> StateMachine::take(const Tick& tick, const CommittedEntry& /*entry*/) {

@@ -15,6 +15,9 @@ struct ClosedTick {
   Rows rows;
 };
 
+// Whether those of `samples` that have no time may be given `wall_ns`.
+Status check_stamp(const Samples& samples, int64_t wall_ns);
+
 class StateMachine {
  public:
   // These bound memory and the log whatever the leader does, and are part of the log's format.
@@ -54,6 +57,8 @@ class StateMachine {
   Result<bool> take(const Note& note, const CommittedEntry& entry);
   Result<bool> take(const Sealed& sealed, const CommittedEntry& entry);
   Result<bool> take(const Act& act, const CommittedEntry& entry);
+  Result<bool> take(const InterimWrites& writes, const CommittedEntry& entry);
+  Status add_rows(const Samples& samples, int64_t wall_ns);
   void count_names_from(SeriesId first);
   bool begin_epoch(const CommittedEntry& entry);
   ClosedTick close(const CommittedEntry& entry);

@@ -5,6 +5,8 @@
 #include "base/log.h"
 #include "base/tagged.h"
 #include "consensus/storage.h"
+#include "plant/possible_loss.h"
+#include "query/time_doubt.h"
 #include "store/upkeep/retention_control.h"
 
 namespace weir {
@@ -179,6 +181,17 @@ bool Replica::is_routine(std::string_view payload) const {
   return holds_samples(payload) || holds_tick(payload);
 }
 
+std::vector<std::string> Replica::announce(const Tidings& tidings, Duration log_time) {
+  std::vector<std::string> entries = listener_.announce(tidings.notices);
+  if (!tidings.after_loss) return entries;
+  const int64_t kept_ns = std::max(log_.last_wall_ns(), store_->applied().wall_ns);
+  const std::string cause =
+      fmt::format("two nodes came back with empty or old disks, and {} has nothing after {}",
+                  environment_.transport.self(), format_second(kept_ns));
+  entries.push_back(*encode_entry(possible_loss(cause, log_time)));
+  return entries;
+}
+
 bool Replica::seal_is_due() const {
   const std::optional<Duration> began = machine_->seal_began();
   if (!began) {
@@ -250,6 +263,7 @@ Status Replica::apply_to_history(const CommittedEntry& entry, const PlantEntry* 
 void Replica::apply_to_registers(Position position, const PlantEntry& decoded) {
   const Note* note = std::get_if<Note>(&decoded);
   if (const Act* act = std::get_if<Act>(&decoded); act != nullptr && act->note) note = &*act->note;
+  if (const auto* writes = std::get_if<InterimWrites>(&decoded)) note = &writes->moved;
   // Of two leaders' records that follow the same one, the first counts.
   if (const auto& logged = store_->retention_control().logged();
       note != nullptr && note->name == kRetentionRegister && logged &&

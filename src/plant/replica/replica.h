@@ -49,6 +49,11 @@ class Replica final : private ReplicatedLog::Application {
     // Also for each register that a restart finds.
     std::function<void(const std::string& name, const std::string& value)> register_changed =
         [](const std::string&, const std::string&) {};
+    // As in ReplicatedLog::Application.
+    std::function<std::set<std::string>()> notices = [] { return std::set<std::string>(); };
+    std::function<std::vector<std::string>(const std::set<std::string>&)> announce =
+        [](const std::set<std::string>&) { return std::vector<std::string>(); };
+    std::function<int64_t(int64_t)> entry_wall_ns = [](int64_t now_ns) { return now_ns; };
   };
 
   // Blocks on the disk, so call it before the loop starts.
@@ -114,6 +119,9 @@ class Replica final : private ReplicatedLog::Application {
     return {sealed_mark(), store_->sealed().log_time};
   }
   bool is_routine(std::string_view payload) const override;
+  std::set<std::string> notices() const override { return listener_.notices(); }
+  std::vector<std::string> announce(const Tidings& tidings, Duration log_time) override;
+  int64_t entry_wall_ns(int64_t now_ns) const override { return listener_.entry_wall_ns(now_ns); }
   void role_changed(LogRole role) override;
   uint64_t lineage(uint64_t first_epoch) const override {
     return store_->lineage() != 0 ? store_->lineage() : first_epoch;

@@ -269,7 +269,8 @@ TEST_F(Substation, ANodeThatReturnsWithAnAbandonedHistoryStopsAndPassesOnNoRegis
   start(nodes[2]);
   write_for(3s);
   EXPECT_THAT(leader().plant->health().alarms,
-              testing::ElementsAre(testing::Field(&Alarm::code, "log_diverged")));
+              testing::ElementsAre(testing::Field(&Alarm::code, "writes_may_be_lost"),
+                                   testing::Field(&Alarm::code, "log_diverged")));
 
   stop(nodes[2]);
   nodes[2].machine.disk.restore({});
