@@ -17,9 +17,9 @@ from typing import Any
 PROGRAM = Path(__file__).resolve().parents[1] / "build/release/link_catch_up"
 CHAINS = 14
 HARD_SHAPES = "7m 60m 180m 240m blackhole failover loss5 loss30 flapping relapse resend".split()
-FASTEST = ["budget.catch_up=fastest"]
+FASTEST = ["budget.catch_up=fastest", "link.share=0.98"]
 # A file's head is not scaled down with the bytes. Where it would weigh, there are fewer files.
-SLOW = ["link.mbit=100", "link.files_per_hour=5000"]
+SLOW = ["link.share=auto", "link.mbit=100", "link.files_per_hour=5000"]
 SMALLEST = ["link.mbit=7.05", "link.files_per_hour=1560"]  # 2.5 times the live data
 
 # The shape, bytes a sample, the divisor of bytes and link rate, and settings.
@@ -59,8 +59,12 @@ def describe(case: str, runs: list[Any]) -> str:
         over = max(result["catch_up_s"] / result["bound_s"] for result in runs)
         text += f", {over:.2f} times its bound"
     lags = ["lag_p99_s", "lag_p999_s"] * (case in LAG_CASES)
-    for key in ("bound_s", "backlog_s", "link_share", "promised_s", "unstored", *lags):
+    for key in ("bound_s", "backlog_s", "link_share", "promised_s", *lags):
         text += f"; {key} {max(result[key] for result in runs):.3f}"
+    # Until half and four fifths are solved, and until a port of so many times the link has all.
+    for key in ("half_s", "most_s", "port_1.2_s", "port_1.7_s"):
+        values = [result[key] for result in runs]
+        text += f"; {key} {statistics.mean(values):.1f}, worst {max(values):.1f}"
     return text
 
 

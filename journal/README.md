@@ -36,7 +36,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [The smallest link that can keep the promises](the-smallest-link.md)
 - [One code for the window: a sweep and fresh mixes](window-code.md)
 - [Riders: short outages on a full link](riders.md)
-- [Two sweeps, which end the rush](two-sweeps.md)
+- [Two sweeps, which end the rush](two-sweeps.md), and [riders that go plain together](riders-in-step.md)
 - [A leader on a busy machine](busy-sender.md)
 - [Telling a delay from a rate](delay-or-rate.md)
 - [One call for a resend](encores.md)

@@ -15,7 +15,7 @@ namespace {
 
 constexpr double kSamplesPerS = 150'000;
 constexpr Duration kLimit = 30h;
-constexpr double kOfficeSpeed = 2.5;
+constexpr Duration kStep = 100ms;
 // A sender begins with an empty sky, and this is long enough for it to settle.
 constexpr Duration kSettling = 90s;
 
@@ -156,20 +156,31 @@ const std::map<std::string, void (Run::*)()> kShapes = {
     {"loss30", &Run::lossy<30>},    {"flapping", &Run::flapping}, {"relapse", &Run::relapse},
     {"resend", &Run::resend}};
 
-// Runs until the office is current. Gives the share of the lost bytes that one which stores at
-// kOfficeSpeed times the link's rate would then have left.
-double run_to_current(Link& link, const Budget& budget) {
-  constexpr Duration kStep = 100ms;
+// Runs until the office is current. Gives the bytes that had been solved after each step.
+std::vector<double> run_to_current(Link& link, const Budget& budget) {
   const Duration lag_max = std::max<Duration>(1s, 2 * budget.tick());
-  const Duration start = link.scheduler.now();
   const uint64_t before = link.office.sealed_bytes;
-  double stored = 0;
-  while (link.lag() > lag_max && link.scheduler.now() - start < kLimit) {
-    stored = std::min<double>(stored + kOfficeSpeed * budget.link_bytes_per_s() * to_seconds(kStep),
-                              link.office.sealed_bytes - before);
+  std::vector<double> solved = {0};
+  while (link.lag() > lag_max && solved.size() * kStep < kLimit) {
     link.scheduler.run_for(kStep);
+    solved.push_back(link.office.sealed_bytes - before);
   }
-  return link.office.sealed_bytes > before ? 1 - stored / (link.office.sealed_bytes - before) : 0;
+  return solved;
+}
+
+double solved_s(const std::vector<double>& solved, double share) {
+  return to_seconds(kStep *
+                    (std::ranges::lower_bound(solved, share * solved.back()) - solved.begin()));
+}
+
+// When an office whose port takes so much has all.
+double stored_s(const std::vector<double>& solved, double bytes_per_s) {
+  double end_s = 0;
+  for (size_t step = 1; step < solved.size(); ++step) {
+    end_s = std::max(end_s,
+                     to_seconds(step * kStep) + (solved.back() - solved[step - 1]) / bytes_per_s);
+  }
+  return end_s;
 }
 
 void measure(const std::string& shape, const Budget& budget, double bytes_per_s, double scale,
@@ -181,19 +192,22 @@ void measure(const std::string& shape, const Budget& budget, double bytes_per_s,
   const double bound_s = run.bound_s();
   const Duration start = link.scheduler.now();
   const uint64_t bytes = link.diode.stats().bytes_in;
-  const double unstored = run_to_current(link, budget);
+  const std::vector<double> solved = run_to_current(link, budget);
   const Duration catch_up = link.scheduler.now() - start;
   const std::vector<Duration> lags =
       link.sample_lag(shape == "steady" || shape == "slow" ? 20min : 1s);
   const double share = (link.diode.stats().bytes_in - bytes) /
                        to_seconds(link.scheduler.now() - start) / budget.link_bytes_per_s();
   fmt::print(R"({{"seed": {}, "catch_up_s": {}, "bound_s": {}, "backlog_s": {}, "link_share": {}, )"
-             R"("promised_s": {}, "lag_p99_s": {}, "lag_p999_s": {}, "unstored": {}}})"
+             R"("promised_s": {}, "lag_p99_s": {}, "lag_p999_s": {}, "half_s": {}, )"
+             R"("most_s": {}, "port_1.2_s": {}, "port_1.7_s": {}}})"
              "\n",
              seed, to_seconds(catch_up), bound_s, backlog_s, share,
              to_seconds(link.office.newest.budget.catch_up_after(run.lost)),
              to_seconds(lags[lags.size() * 99 / 100]), to_seconds(lags[lags.size() * 999 / 1000]),
-             unstored);
+             solved_s(solved, 0.5), solved_s(solved, 0.8),
+             stored_s(solved, 1.2 * budget.link_bytes_per_s()),
+             stored_s(solved, 1.7 * budget.link_bytes_per_s()));
 }
 
 Status run(const std::vector<std::string>& arguments) {

@@ -47,7 +47,9 @@ Status run_benchmark(const std::vector<std::string>& arguments) {
   if (starts == 0) return invalid("STARTS must be 1 or more");
   const std::vector<SweepOutcome> full = outcomes_of({.mix_share = mix_share}, starts);
   show("8 h, on the link", full, kTurnS, &SweepOutcome::time);
-  for (const double rate : {1.6, 2.5}) {
+  show("  half solved after", full, kTurnS,
+       [](const SweepOutcome& one) { return one.solved_at(0.5); });
+  for (const double rate : {1.2, 1.7, 2.5}) {
     show(fmt::format("  % unstored at {} times", rate), full, 100,
          [&](const SweepOutcome& one) { return one.unstored(rate); });
     show("  stored after", full, kTurnS,

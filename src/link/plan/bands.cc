@@ -7,7 +7,9 @@
 namespace weir {
 namespace {
 
-// How often in a pass each layer of a band rides. An old layer carries one of each band at most.
+constexpr double kCarrierShare = kCarryingPart * kOldPace;
+
+// How often in a pass each layer of a band rides. A carrier has one of each band at most.
 double rides_of(const Band& band, double part_before) {
   return std::min(band.times - 1, kCarrierShare / (band.part - part_before));
 }
@@ -17,7 +19,7 @@ double rides_of(const Band& band, double part_before) {
 double layers_swept(double lost, double layers, double sent) {
   const double passes = sent / layers / kPassShare;
   // A packet gives one shard at most, so its riders count only if the receiver has its old shard.
-  const double known_old = std::min((1 - lost / layers) / (1 - kBands.back().part), 1.0);
+  const double known_old = std::min((1 - lost / layers) / kCarryingPart, 1.0);
   double swept = 0;
   double from = 0;
   const auto add = [&](double part, double times) {
@@ -27,9 +29,11 @@ double layers_swept(double lost, double layers, double sent) {
   for (double before = 0; const Band& band : kBands) {
     add(band.part, 1 + known_old * rides_of(band, std::exchange(before, band.part)));
   }
-  add(1, kCarrierShare / (1 - kBands.back().part));
+  add(1, kOldPace);
   // Nor do two riders on one packet count twice.
-  const double useful = kCarrierShare + std::min(lost / layers, kBands.back().part);
+  const double young = std::min(lost / layers, kBands.back().part);
+  const double useful =
+      kCarrierShare + young + kOldPace * (std::min(lost / layers, 1 - kCarryingPart) - young);
   return std::min(swept, sent * useful / kPassShare);
 }
 

@@ -7,7 +7,7 @@
 namespace weir {
 
 // The youngest `part` of what is swept, less the bands before it, leaves about this many `times` in
-// a pass: once plain, and otherwise added to shards that are older than all bands.
+// a pass: once plain, and otherwise added to the shards of carriers.
 struct Band {
   double part = 0;
   double times = 1;
@@ -18,14 +18,19 @@ inline constexpr std::array<Band, 3> kBands = {{{1.0 / 60, 14}, {1.0 / 8, 6}, {3
 
 // The least share of full mixes in the repeats. They give nothing until the last packet has come,
 // but they are what makes up for lost files, and for a second outage.
-inline constexpr double kMixShareMin = 0.12;
+inline constexpr double kMixShareMin = 0.125;
 
 // A pass sends each band once, and leaves out this share of the layers for mixes to give. Those are
 // old ones, since a young one would hold up all that it rides on. With the fewest mixes, a pass
 // then lasts a little longer than the window takes, as the usual catch-up does.
 inline constexpr double kLeftOutShare = kMixShareMin - 0.004;
 inline constexpr double kPassShare = 1 - kLeftOutShare;
-inline constexpr double kCarrierShare = kPassShare - kBands.back().part;
+// A pass sends this much of each part that is older than all bands.
+inline constexpr double kOldPace = 1 - kLeftOutShare / (1 - kBands.back().part);
+
+// The oldest part of what is swept carries the riders. A carrier waits for its riders after the
+// longest outage, so there are no more than an outage of an eighth needs.
+inline constexpr double kCarryingPart = 0.55;
 
 // How many of the youngest `lost` of so many `layers` have left, once the sweep has sent `sent`.
 double layers_swept(double lost, double layers, double sent);

@@ -474,7 +474,8 @@ TEST_F(WindowSolverTest, ASpanWithOtherBytesThanItsPlantSignedIsCheckedAndDroppe
     Packet packet = source.next();
     for (const SpanDigest& digest : packet.digests) solver_->expect(digest);
     std::string bytes = *packet.bytes;
-    bytes[bytes.size() / 2] ^= 1;
+    // A thin mix may hold several spans, and the smallest has 390 bytes.
+    for (size_t at = bytes.size() / 2 % 256; at < bytes.size(); at += 256) bytes[at] ^= 1;
     packet.bytes = share(std::move(bytes));
     heard += hear(packet);
   }

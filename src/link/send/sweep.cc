@@ -6,18 +6,23 @@
 namespace weir {
 namespace {
 
-// A part sends a run of layers out of every so many, and then the runs that follow those. So it
-// gives any outage its share, and takes as much from each column as from any other.
-constexpr uint64_t kStride = 32;
+constexpr uint64_t kStrideRuns = 16;
+constexpr uint64_t kStrideLayersMax = 32;
 constexpr double kOwedLayersMax = 4;
 // Two sweeps may be this much of a pass too close, and one waits for at most this share of its
 // time.
 constexpr double kCloserTolerated = 0.005;
 constexpr double kWaitingShareMax = 0.25;
 
+// A part sends one run out of every stride, and then the runs that follow those. So it gives any
+// outage its share, and takes as much from each column as from any other.
+uint64_t stride_of(const SweepShape& shape) {
+  return std::min(kStrideRuns * shape.run_bytes, kStrideLayersMax * shape.layer_bytes);
+}
+
 // The first offset in `part` that the order reaches from `at`.
 uint64_t onward(uint64_t at, ByteRange part, const SweepShape& shape) {
-  const uint64_t stride = kStride * shape.layer_bytes;
+  const uint64_t stride = stride_of(shape);
   const uint64_t run = shape.run_bytes;
   while (at < part.from || at >= part.to) {
     const uint64_t run_start = at - at % run;
@@ -33,7 +38,7 @@ uint64_t onward(uint64_t at, ByteRange part, const SweepShape& shape) {
 uint64_t bytes_before(uint64_t at, ByteRange part, const SweepShape& shape) {
   const uint64_t run = shape.run_bytes;
   const auto rank = [&](uint64_t offset) {
-    return std::pair(offset % (kStride * shape.layer_bytes) / run, offset);
+    return std::pair(offset % stride_of(shape) / run, offset);
   };
   uint64_t bytes = 0;
   for (uint64_t start = part.from - part.from % run; start < part.to; start += run) {
@@ -83,9 +88,9 @@ ByteRange Sweep::next(const SweepShape& shape) {
 void Sweep::begin_layer(const SweepShape& shape) {
   shape_ = shape;
   // A window of so few layers is all one part, since the share of each could not be kept.
-  const bool is_whole = shape.bytes.size() < kStride * shape.layer_bytes;
+  const bool is_whole = shape.bytes.size() < kStrideLayersMax * shape.layer_bytes;
   const auto start = [&](const Band& band) {
-    return is_whole ? shape.bytes.from : start_of(band, shape.bytes, shape.layer_bytes);
+    return is_whole ? shape.bytes.from : shape.start_of(band);
   };
   const uint64_t youngest = start(kBands.front());
   const uint64_t young = start(kBands.back());
@@ -110,7 +115,7 @@ void Sweep::begin_layer(const SweepShape& shape) {
   const uint64_t from = offsets_[part_] = onward(offsets_[part_], parts_[part_], shape);
   const uint64_t layer = from / shape.layer_bytes;
   rest_ = parts_[part_].within({from, (layer + 1) * shape.layer_bytes});
-  riders_.begin_layer(layer, shape.layer_bytes, shape.bytes);
+  riders_.begin_layer(rest_, shape);
 }
 
 void Sweep::sent_until(uint64_t end) {
@@ -118,7 +123,7 @@ void Sweep::sent_until(uint64_t end) {
   sent_bytes_ += bytes;
   spend(part_, static_cast<double>(bytes));
   const bool ends_run = end % shape_.run_bytes == 0;
-  offsets_[part_] = end + (ends_run ? kStride * shape_.layer_bytes - shape_.run_bytes : 0);
+  offsets_[part_] = end + (ends_run ? stride_of(shape_) - shape_.run_bytes : 0);
 }
 
 // Each part earns its share of the time that these bytes take, and one part pays for it.

@@ -12,13 +12,6 @@
 
 namespace weir {
 
-struct SweepShape {
-  ByteRange bytes;
-  uint64_t layer_bytes = 0;
-  uint64_t run_bytes = 0;           // that leave in order; a power of two, and at least a layer
-  double mix_share = kMixShareMin;  // of the repeats
-};
-
 class Sweep {
  public:
   // How far a part has come. It is a tagged record, and any values are safe to go on from.

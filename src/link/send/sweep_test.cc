@@ -35,8 +35,14 @@ TEST(Sweep, MostOfTheLongestOutageIsStoredWhenItsLastPacketComes) {
   EXPECT_LT(std::ranges::max(left), 0.25);
 }
 
+TEST(Sweep, APortThatIsHardlyFasterThanTheLinkHasTheLongestOutageSoonAfterIt) {
+  const std::vector<double> times =
+      from_each_start({}, [](const SweepOutcome& outcome) { return outcome.stored_at(1.2); });
+  EXPECT_LT(std::reduce(times.begin(), times.end()) / kStarts, 1.195);
+}
+
 TEST(Sweep, AShortOutageTakesLittleMoreThanItsBound) {
-  for (const double lost : {1.0 / 70, 1.0 / 8, 3.0 / 8}) {
+  for (const double lost : {1.0 / 70, 1.0 / 8, 3.0 / 8, 1.0 / 2}) {
     EXPECT_LT(worst_time({.lost = lost, .loss = 0}), 1.3 * lost + 0.06) << lost;
   }
 }

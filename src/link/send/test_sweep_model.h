@@ -22,6 +22,9 @@ struct SweepOutcome {
   // After each file, the share of the lost bytes that lie in spans that are whole.
   std::vector<double> whole;
 
+  double solved_at(double share) const {
+    return time * (std::ranges::lower_bound(whole, share) - whole.begin()) / whole.size();
+  }
   // When an office that stores at this multiple of the link's rate has all of a full window.
   double stored_at(double rate) const { return time + unstored(rate) / rate; }
   // What it has yet to store when the last needed packet comes.

@@ -1,0 +1,71 @@
+# Riders that go plain together
+
+## The problem
+
+At [full size](where-the-time-goes.md), half of a backlog was solved only after 65 to 70 s, and all of it after 86. An office machine that takes two backlogs has a port of only 1.2 times what two links bring.
+So the shape of the whole curve counts, and not only the share that comes at the very end: a port of r times the link is done at the latest of t + unsolved(t) / r.
+
+A carrier waited for 1.9 riders that went plain at unrelated times. So by the share t of a turn, only about t to the power of 2.9 of the carriers were solved.
+
+## What no order can do
+
+- A young layer can be solved only once in a turn, or the longest outage would get it twice. So a carrier that has come by t is solved with a chance of t at best.
+- An outage of an hour needs three fifths of all packets to bring something young, to keep its limit. That fixes the least number of carriers.
+- Sparse sums of old layers would be solved sooner than full mixes. But after a second outage, a full mix from the first pass still helps, and a sparse one does not.
+
+## The design
+
+Each carrier asks for riders that went plain a certain time ago, which is its lag. All its riders then go plain at about the same time, so it waits once. The lag follows the carrier's place in the window, so a span that lies in two carriers waits once too.
+Only the oldest 55% carry, in place of 62.5%, and the sweep takes every 16th layer in place of every 32nd. The format and the solver are as they were.
+
+## The options
+
+A model of one column with 144 layers gave these seconds, for a window that takes 79.1 s on the link. Cells are the mean and the 95th percentile of 200 starts.
+
+| Order | Half solved | Port of 1.2 | Port of 1.7 | 7 min | 1 h | 4 h | Down again for 20 s |
+|---|---|---|---|---|---|---|---|
+| Before | 62.9 | 97.9, 101.2 | 89.2, 92.1 | 3.9, 5.5 | 14.0, 15.4 | 52, 58 | 111, 115 |
+| Only the oldest half carries | 61.7 | 96.5, 99.8 | 88.5, 91.5 | 4.0, 5.5 | 15.9, 20.9 | 49, 58 | 112, 117 |
+| And the lag is only preferred, with fewer rides | 61.3 | 95.9, 98.8 | 88.0, 90.3 | 4.4, 6.0 | 16.1, 20.9 | 48, 58 | 112, 118 |
+| The lag is required | 57.8 | 92.8, 95.3 | 87.1, 89.4 | 4.7, 7.7 | 17.6, 22.0 | 52, 62 | 114, 123 |
+| And every 16th layer | 58.6 | 93.3, 95.0 | 87.5, 90.0 | 4.4, 6.6 | 16.3, 18.1 | 50, 53 | 113, 120 |
+| Every 8th | 59.8 | 94.4, 95.9 | 87.9, 89.3 | 6.2, 8.2 | 16.0, 18.1 | 50, 54 | 114, 121 |
+| No riders at all | 46.4 | 88.2, 89.1 | 85.6, 86.4 | 10.5, 13.7 | 39.2, 49.4 | 67, 70 | 124, 145 |
+
+A random search over the tolerances then kept the limits of `sweep_test.cc`. It was given that test's 24 starts among others, so the worst of other starts can be 5 to 12% over those limits, as it could before. The second outage needed 12.5% of mixes in place of 12.
+With the real order, `link_sweep 150` gives:
+
+| | Half solved | Port of 1.2 | Port of 1.7 | 7 min | 1 h | 3 h | 4 h | Down again | 30% loss |
+|---|---|---|---|---|---|---|---|---|---|
+| Before | 62.4, 66.2 | 97.2, 101.0 | 88.4, 91.4 | 4.2, 5.2 | 14.4, 16.3 | 34, 36 | 52, 59 | 113, 118 | 152, 168 |
+| **Now** | 59.4, 61.3 | 93.6, 96.0 | 87.6, 89.6 | 4.3, 5.4 | 15.5, 17.4 | 36, 39 | 49, 52 | 113, 120 | 150, 165 |
+
+The slowest of 14 chains gains about 5 s behind a slow port, and 2 behind a quick one. Four hours are back within their limit of 55 s. One hour takes a second longer, and three hours two.
+
+## What a second outage trades
+
+Release 0.4.1 healed it in 103 s, with 18% of mixes and young layers that were left to them. That took 35% of a backlog to the very end. With the present order, the share of mixes trades one for the other:
+
+| Mixes | Port of 1.2 | Port of 1.7 | 4 h | Down again for 20 s |
+|---|---|---|---|---|
+| 6% | 93.2 | 86.0 | 56, 62 | 131, 159 |
+| 8% | 93.9 | 86.7 | 52, 57 | 128, 152 |
+| 12% | 95.2 | 88.1 | 47, 50 | 112, 117 |
+| 16% | 96.7 | 89.6 | 44, 47 | 107, 113 |
+
+These rows are from the model of one column, with a wider tolerance. Above 12%, five seconds of a second outage cost every first one 1.5. Below it, the second outage grows by ten times what the first gains. So the share stays at that bend.
+
+## Where the other seconds go
+
+Solving ends 7 s after the limit of 79. These are estimates from the plan's sums, with live spans of 0.5 MB/s:
+
+| | Seconds | What it would take to save them |
+|---|---|---|
+| The hiccup carousel, 2.7% of the link | 2.2 | a turn of 9 s in place of 5 saves one, and every outage of up to a quarter of an hour then takes 9 s |
+| Four echoes, 1.6% | 1.3 | each one less saves 0.3, and a run of lost files holds live data up for longer |
+| First flights and labels | 0.4 | |
+| Lost files, and the last column's last layer | 0.7, up to 3 | |
+| Solving the full mixes | 1.5 | it hides behind the queue at a port of under twice the link |
+| The tail, on a plant that is older than a window | 1.4 more | `budget.outages=1` |
+
+Sealing every 30 s would halve the carousel, and the spans that lie in two layers. But the spans then had 0.84% more bytes, and there would be twice as many, for a gain of about a second. We left all of these as they are.
