@@ -41,6 +41,10 @@ With the real order, `link_sweep 150` gives:
 | **Now** | 59.4, 61.3 | 93.6, 96.0 | 87.6, 89.6 | 4.3, 5.4 | 15.5, 17.4 | 36, 39 | 49, 52 | 113, 120 | 150, 165 |
 
 The slowest of 14 chains gains about 5 s behind a slow port, and 2 behind a quick one. Four hours are back within their limit of 55 s. One hour takes a second longer, and three hours two.
+Those also come out later, since their carriers now have riders of two bands that are both unknown: behind a port of 1.5 times the link, three hours take 46 s in place of 40.
+
+With the real sender and solver in virtual time (`outage_virtual.py fastest-blackhole`, four seeds, a bound of 83.3 s and a tail), the link still takes 89.2 s. Half is solved after 66.3 s in place of 70.0, and ports of 1.2 and 1.7 have all after 102.1 and 96.9 s in place of 105.4 and 97.5.
+On the default budget and on 100 Mbit/s, which have 30% of mixes or more, the longest outage gained nothing and shorter ones lost 4 to 6%. So from 25% of mixes on, all old layers carry and any lag will do, as before.
 
 ## What a second outage trades
 

@@ -137,3 +137,14 @@ Two faults remain, and the builds before and after this change have them alike:
 A resend goes in blocks, each a stream of its own. The solver counts only what it lacks of streams that it has heard of: half way through one in virtual time, 6 MB where 42 were to come.
 In another real resend the end was shown at 47 s, and came at 75. The plant time that is missing fell evenly in both, and would be the better measure there. We have not built that.
 A backlog's time still has the factor of 1.15 for parity and labels, which is too much for the window code.
+
+## Shown only where it is true
+
+The missing bytes over their pace is right only if that pace lasts. After a shorter outage it does not: the riders run out of news, and the mixes bring the rest more slowly. The worst errors of three seeds, on the default budget:
+
+| Outage | 3 h | 4 h | 5 h | 6 h | 7 h | 8 h |
+|---|---|---|---|---|---|---|
+| Error | 0.29 | 0.27 | 0.15 | 0.11 | 0.18 | 0.06 |
+
+No better estimate would do for an hour: its end moves by a layer with the sweep's phase, which is more than the 4% that the aim leaves. So the link's time is now shown only from three fifths of `budget.outage` on, or from a quarter on a small link, whose repeats are nearly all mixes.
+Nor is it shown once the mixes are enough in all. A new gateway that had missed one listing then showed a second for the 78 that were left.

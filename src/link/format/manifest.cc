@@ -45,7 +45,12 @@ std::optional<Duration> KeptBudget::pass_after(Duration outage_length) const {
 }
 
 bool KeptBudget::foresees(Duration outage_length) const {
-  if (passes.empty()) return mixes();
+  if (passes.empty()) {
+    // Only the longest outages keep one pace to their end, unless nearly all repeats are mixes.
+    // That is so on a link that is full, and carries up to 12 copies of the data.
+    const bool is_even = used_bytes_per_s >= link_bytes_per_s / 5 * 4 && catch_up >= outage / 12;
+    return mixes() && outage_length >= (is_even ? outage / 4 : outage / 5 * 3);
+  }
   const double share = passes.size() > 1 ? 0.55 : 0.85;
   return to_seconds(outage_length) >= share * to_seconds(passes.back().outage);
 }

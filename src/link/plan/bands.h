@@ -28,13 +28,16 @@ inline constexpr double kPassShare = 1 - kLeftOutShare;
 // A pass sends this much of each part that is older than all bands.
 inline constexpr double kOldPace = 1 - kLeftOutShare / (1 - kBands.back().part);
 
+// How much it is worth to solve the longest outage early, from 1 down to 0. With many mixes most of
+// it comes last anyway, so the shorter outages go first.
+double haste_at(double mix_share);
 // The oldest part of what is swept carries the riders. A carrier waits for its riders after the
-// longest outage, so there are no more than an outage of an eighth needs.
-inline constexpr double kCarryingPart = 0.55;
+// longest outage, so in a haste there are no more than an outage of an eighth needs.
+double carrying_part(double mix_share);
 
 // How many of the youngest `lost` of so many `layers` have left, once the sweep has sent `sent`.
-double layers_swept(double lost, double layers, double sent);
+double layers_swept(double lost, double layers, double sent, double mix_share);
 // The shards that are read for each one that the sweep sends.
-double shards_per_swept_packet();
+double shards_per_swept_packet(double mix_share);
 
 }  // namespace weir

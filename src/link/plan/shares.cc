@@ -83,8 +83,8 @@ struct Repeats {
     double enough = needed / mix_share;
     for (double step = enough / 2; step > needed * 1e-4; step /= 2) {
       const double bytes = enough - step;
-      const double of_sweep =
-          layer * layers_swept(lost / layer, swept / layer, (1 - mix_share) * bytes / layer);
+      const double of_sweep = layer * layers_swept(lost / layer, swept / layer,
+                                                   (1 - mix_share) * bytes / layer, mix_share);
       if (mix_share * bytes + of_sweep >= needed) enough = bytes;
     }
     return enough / (1 - loss);

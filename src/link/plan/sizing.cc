@@ -40,7 +40,7 @@ Sizing::PlantNode size_plant(const Workload& workload, const Forecast& made, con
   // Each batch of mixes takes one read of the window, and half of each is still in memory.
   const SealedPace& pace = made.shares.pace;
   const double batch_bytes = 1.0 * pace.batch * made.demand.sealed.column.layer_bytes;
-  const double reads_per_byte = (1 - pace.mix_share) * shards_per_swept_packet() +
+  const double reads_per_byte = (1 - pace.mix_share) * shards_per_swept_packet(pace.mix_share) +
                                 pace.mix_share * made.window_bytes / batch_bytes;
   return {.disk = std::max(kept, made.window_bytes) * kDiskHeadroom,
           .memory = kPlantMemory * std::max(1.0, workload.samples_per_s / kPlantMemorySamplesPerS) +

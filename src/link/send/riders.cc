@@ -6,7 +6,8 @@ namespace weir {
 namespace {
 
 // A rider's lag is the time since it went plain, in passes. Each carrier asks for one, and may get
-// one that is this far off, or more where whole runs leave at once (journal/riders-in-step.md).
+// one that is this far off, or more without haste, and where runs leave at once
+// (journal/riders-in-step.md).
 constexpr double kLagTolerated = 0.15;
 constexpr double kLagMin = 0.125;
 // Few carriers suit a layer, so it may ride again this many times sooner than it is due.
@@ -36,8 +37,9 @@ void Riders::begin_layer(ByteRange own, const SweepShape& shape) {
 
   // Neighbours ask for nearly the same lag, so a span that lies in both waits only once too.
   const double place = (own.from + layer_bytes / 2.0 - shape.bytes.from) / shape.bytes.size();
-  if (place > kCarryingPart || start < shape.bytes.from || start + layer_bytes > young) return;
-  const double lag = std::lerp(kLagMin, 1 - kLagMin, place / kCarryingPart);
+  const double carrying = carrying_part(shape.mix_share);
+  if (place > carrying || start < shape.bytes.from || start + layer_bytes > young) return;
+  const double lag = std::lerp(kLagMin, 1 - kLagMin, place / carrying);
   for (uint64_t end = shape.bytes.to; const Band& band : kBands) {
     const ByteRange bytes{shape.start_of(band), end};
     end = bytes.from;
@@ -52,7 +54,8 @@ void Riders::begin_layer(ByteRange own, const SweepShape& shape) {
 std::optional<uint64_t> Riders::choose(ByteRange band, double times, double lag,
                                        const SweepShape& shape) const {
   const double pass = kPassShare * shape.bytes.size();
-  const double tolerated = kLagTolerated * shape.run_bytes / shape.layer_bytes;
+  const double tolerated =
+      std::lerp(1, kLagTolerated, haste_at(shape.mix_share)) * shape.run_bytes / shape.layer_bytes;
   const uint64_t first = (band.from + shape.layer_bytes / 2) / shape.layer_bytes;
   std::optional<std::pair<double, uint64_t>> best;
   for (uint64_t layer = first; layer < first + band.size() / shape.layer_bytes; ++layer) {

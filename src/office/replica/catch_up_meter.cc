@@ -146,9 +146,13 @@ CatchUp CatchUpMeter::reliable(std::optional<Duration> pass, bool is_foreseeable
   const bool steady = std::ranges::all_of(ends_, [&](const auto& earlier) {
     return abs(earlier.second - end) <= std::max({*result.left / 10, kInstalling, straggle});
   });
-  const bool is_measured =
-      result.office_is_slower ? delivery_left() && !is_installing() && !entries_.back().copies_later
-                              : is_foreseeable;
+  // Once the mixes are enough in all, the end depends on the unluckiest column.
+  const Entry& newest = entries_.back();
+  const bool straggles =
+      newest.is_mixed && newest.missing_bytes == 0 && newest.unfinished_bytes > 0;
+  const bool is_measured = result.office_is_slower
+                               ? delivery_left() && !is_installing() && !newest.copies_later
+                               : is_foreseeable && !straggles;
   const bool is_early = entries_.back().is_mixed && !pass && elapsed() < kInstalling;
   if (is_early) ends_.clear();
   if (is_measured && steady && !is_early && !is_learning() && !lacks_a_pace(pass)) return result;

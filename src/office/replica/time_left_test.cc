@@ -19,6 +19,7 @@ struct Step {
 struct Stream {
   std::vector<Step> steps;
   Duration stated{};
+  bool is_foreseeable = true;
 
   Duration length() const { return steps.size() * kStep; }
   double bytes_per_s() const { return steps.back().solved_bytes / to_seconds(length()); }
@@ -32,6 +33,7 @@ Stream stream_until_current(test_link::Link& link, Duration outage) {
   stream.steps.push_back({{.missing_bytes = 0, .taken_bytes = link.office.noted.taken_bytes},
                           link.office.sealed_bytes});
   stream.stated = link.office.newest.budget.catch_up_after(outage);
+  stream.is_foreseeable = link.office.newest.budget.foresees(outage);
   return stream;
 }
 
@@ -72,7 +74,7 @@ std::map<Duration, Forecast> forecasts_of(const Stream& stream, double bytes_per
     if (reading.installed_bytes == stream.steps.back().solved_bytes) return forecasts;
     meter.observe(reading);
     forecasts[reading.now] = {meter.estimate(std::nullopt),
-                              meter.forecast(std::nullopt).left.has_value()};
+                              meter.forecast(std::nullopt, stream.is_foreseeable).left.has_value()};
   }
 }
 
@@ -99,50 +101,38 @@ TEST(TimeLeft, IsWithinAFifthWhicheverIsTheSlower) {
     expect_within_a_fifth(stream, times_the_link);
 }
 
-// The end then depends on the unluckiest column, and may be off by 30% of the whole.
-size_t count_true_ends(const Stream& stream) {
-  const double took_s = to_seconds(stream.length());
-  size_t shown = 0;
-  for (const auto& [at, forecast] : forecasts_of(stream, 40 * stream.bytes_per_s())) {
-    if (!forecast.is_shown || at < stream.length() / 5) continue;
-    EXPECT_NEAR(to_seconds(at + *forecast.estimate.left), took_s, 0.3 * took_s)
-        << format_duration(at);
-    ++shown;
-  }
-  return shown;
-}
-
-TEST(TimeLeft, AfterAShorterOutageItIsRoughAndThePlantsStatementWithinAFifth) {
-  for (uint64_t seed = 0; const Duration outage : {1h, 2h}) {
-    SCOPED_TRACE(format_duration(outage));
-    const Stream stream = stream_after(outage, ++seed, false);
-    EXPECT_GT(count_true_ends(stream), stream.steps.size() / 3);
-    const double took_s = to_seconds(stream.length());
-    EXPECT_NEAR(to_seconds(stream.stated), took_s, took_s / 5);
-  }
-}
-
-TEST(TimeLeft, NoWrongOneIsShownWhileAGatewayLearnsWhatTheOfficeHas) {
-  for (uint64_t seed = 0; const Duration outage : {35min, 80min, 140min})
-    count_true_ends(stream_after(outage, ++seed, true));
-}
-
-// Of the times that are shown from a tenth of the way on, where the link is the limit.
-double worst_error(const Stream& stream) {
+// Expects each time that is shown from a tenth of the way on to be within a fifth, where the link
+// is the limit. Gives the share of the way in which one is shown.
+double truly_shown(const Stream& stream) {
   const Duration took = stream.length();
   double worst = 0;
+  double shown = 0;
   for (const auto& [at, forecast] : forecasts_of(stream, 40 * stream.bytes_per_s())) {
     if (!forecast.is_shown || at < took / 10) continue;
     const double error_s = std::abs(to_seconds(at + *forecast.estimate.left - took));
     worst = std::max(worst, error_s / to_seconds(std::max(took - at, took / 5)));
+    ++shown;
   }
-  return worst;
+  EXPECT_LT(worst, 0.2);
+  return shown / stream.steps.size();
 }
 
-TEST(TimeLeft, KnownBugAfterAShorterOutageItIsOffByMoreThanAFifth) {
-  const double error = std::max(worst_error(stream_after(30min, 1, false)),
-                                worst_error(stream_after(90min, 3, false)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 0.2), "error");
+TEST(TimeLeft, AfterAShorterOutageNoWrongOneIsShownAndThePlantsStatementIsWithinAFifth) {
+  for (uint64_t seed = 0; const Duration outage : {1h, 2h}) {
+    SCOPED_TRACE(format_duration(outage));
+    const Stream stream = stream_after(outage, ++seed, false);
+    truly_shown(stream);
+    const double took_s = to_seconds(stream.length());
+    EXPECT_NEAR(to_seconds(stream.stated), took_s, took_s / 5);
+  }
+  truly_shown(stream_after(30min, 1, false));
+  truly_shown(stream_after(90min, 3, false));
+}
+
+TEST(TimeLeft, NoWrongOneIsShownWhileAGatewayLearnsWhatTheOfficeHas) {
+  for (uint64_t seed = 0; const Duration outage : {35min, 80min, 140min})
+    truly_shown(stream_after(outage, ++seed, true));
+  EXPECT_GT(truly_shown(stream_after(5h, 4, true)), 0.5);
 }
 
 TEST(TimeLeft, AfterARestartHalfWayTheShareDoneGoesOnFromThePeers) {
@@ -163,14 +153,10 @@ TEST(TimeLeft, KnownBugAfterARestartHalfWayWithNoPeerToAskTheShareDoneBeginsAnew
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(progress, 0.4), "progress");
 }
 
-TEST(TimeLeft, KnownBugAfterARestartInAShortCatchUpItIsSeldomShown) {
+TEST(TimeLeft, AfterARestartLateInACatchUpNoWrongOneIsShown) {
   Stream rest = stream_after(30min, 1, false);
-  const double bytes_per_s = 40 * rest.bytes_per_s();
   rest.steps.erase(rest.steps.begin(), rest.steps.begin() + std::ssize(rest.steps) * 7 / 10);
-  const auto forecasts = forecasts_of(rest, bytes_per_s, 0.7);
-  const size_t shown =
-      std::ranges::count_if(forecasts, [](const auto& one) { return one.second.is_shown; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(shown, forecasts.size() / 3), "shown");
+  truly_shown(rest);
 }
 
 TEST(TimeLeft, InAResendItIsWithinAFifth) {
@@ -185,7 +171,7 @@ TEST(TimeLeft, InAResendItIsWithinAFifth) {
       link.plant.sender->resend(resend_code(test_link::kSource, test_link::kLineage, gap)).ok());
   const Stream stream = stream_until_current(link, 8h);
   ASSERT_LT(stream.length(), 3min);
-  EXPECT_LT(worst_error(stream), 0.2);
+  truly_shown(stream);
 }
 
 TEST(TimeLeft, OnASmallLinkItAllowsForTheNewData) {
@@ -194,15 +180,17 @@ TEST(TimeLeft, OnASmallLinkItAllowsForTheNewData) {
                       .catch_up = 16s,
                       .link_mbit = 3 * kLiveBytesPerS * 8e-6,
                       .files_per_hour = 18'000};
-  test_link::Link link(1, budget, kLiveBytesPerS);
-  link.share_history(3min);
-  link.plant.start_sender();
-  link.scheduler.run_for(1min);
-  link.suffer(DiodeMode::blackhole, budget.outage);
-  const Stream stream = stream_until_current(link, budget.outage);
-  ASSERT_LT(stream.length(), 10min);
-  EXPECT_LT(worst_error(stream), 0.2);
-  EXPECT_GT(count_true_ends(stream), stream.steps.size() * 2 / 3);
+  for (const Duration outage : {budget.outage, budget.outage / 2}) {
+    SCOPED_TRACE(format_duration(outage));
+    test_link::Link link(1, budget, kLiveBytesPerS);
+    link.share_history(3min);
+    link.plant.start_sender();
+    link.scheduler.run_for(1min);
+    link.suffer(DiodeMode::blackhole, outage);
+    const Stream stream = stream_until_current(link, outage);
+    ASSERT_LT(stream.length(), 10min);
+    EXPECT_GT(truly_shown(stream), outage == budget.outage ? 2.0 / 3 : 1.0 / 3);
+  }
 }
 
 }  // namespace
