@@ -127,6 +127,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [Marks without a history](marks-without-a-history.md)
 - [The change feed](change-feed.md)
 - [Scopes and the access log](scopes.md)
+- [Signing in with a company account](sign-in.md)
 - [Arrow and Parquet](columnar-answers.md)
 
 ## Sensors and bills

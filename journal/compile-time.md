@@ -28,7 +28,8 @@ fmt, spdlog, Boost.JSON and gtest were suspects, but none is near the top. spdlo
 | **Split `holdings.h`** | An edit of `Holdings` now rebuilds 382 files, and of `LineageBreak` 480, in place of 708 |
 | A precompiled header | `snapshot.cc` 5.8 to 5.4 s, with a header of 178 MB. For `sql`, 13.9 to 6.8 with the later collection, but that header has 553 MB, takes 40 s, and must be hashed for each file. Not taken |
 | clang | 15.2 s in place of 17.4. Not worth another compiler's program |
-| Unity builds | Not tried. They would save most, but names in unnamed namespaces collide, and each new file would shift the batches |
+| **Tests in batches of about eight files** | Chosen for the six largest modules. A script gives each file's unnamed namespace a name, and a hash of its path picks its batch. An edit of one test now rebuilds its whole batch |
+| The same for other sources | Not tried. Their unnamed namespaces serve code outside them, so the names would collide |
 
 What is left is the office's headers: `office.h` includes nearly all of them, and 78 tests include it through `test_world.h`. Moving `World`'s functions into a file of their own is the next step.
 

@@ -1,6 +1,7 @@
 // Signing in, choosing the view, and polling the node.
 
 import { hasToken, Refusal, setToken, status } from "./api.js";
+import { comeBack, findIssuer, forgetRenewal, goToIssuer, renewIfDue } from "./company.js";
 import { byId } from "./dom.js";
 import { moment } from "./format.js";
 import { listedSources, showOverview } from "./overview.js";
@@ -26,6 +27,7 @@ function showView() {
   if (location.hash.startsWith("#token=")) {
     const wasSignedIn = hasToken() && lastHeard !== "";
     setToken(location.hash.slice("#token=".length));
+    forgetRenewal();
     history.replaceState(null, "", "#chains");
     if (wasSignedIn) startAfresh();
   }
@@ -42,9 +44,15 @@ function showView() {
 /** @param {string} why */
 function signOut(why) {
   setToken("");
+  forgetRenewal();
   if (lastHeard) history.replaceState(null, "", location.hash.split("?")[0]);
   sessionStorage.setItem("why-signed-out", why);
   startAfresh();
+}
+
+/** @param {Error} error */
+function showSignInProblem(error) {
+  byId("sign-in-problem").textContent = `You are not signed in: ${error.message}.`;
 }
 
 /** @param {string} problem empty if the node answered */
@@ -57,6 +65,7 @@ function showReachability(problem) {
 
 async function poll() {
   if (!hasToken()) return;
+  await renewIfDue();
   try {
     const now = await status(listedSources(lastHeard ? undefined : await status([])));
     pause_ms = 1000 * Math.max(1, now.chains.length / CHAINS_PER_SECOND);
@@ -72,7 +81,9 @@ async function poll() {
     showReachability("");
   } catch (error) {
     if (error instanceof Refusal && [401, 403].includes(error.status)) {
-      return signOut("That token is unknown, revoked, or lacks the read role.");
+      const isOfASignIn = error.message.startsWith("this sign-in");
+      const ofAToken = "That token is unknown, revoked, or lacks the read role.";
+      return signOut(isOfASignIn ? `Sorry, ${error.message}.` : ofAToken);
     }
     const problem =
       error instanceof Refusal ? `gives no status (${error.message})` : "does not answer";
@@ -87,6 +98,7 @@ byId("sign-in").onsubmit = (event) => {
   byId("token").value = "";
   showView();
 };
+byId("company").onclick = () => goToIssuer().catch(showSignInProblem);
 byId("sign-out").onclick = () => signOut("");
 window.onhashchange = showView;
 // The Back button may bring back the page as it was before its user signed out.
@@ -94,6 +106,10 @@ window.onpageshow = (event) => event.persisted && startAfresh();
 
 byId("sign-in-problem").textContent = sessionStorage.getItem("why-signed-out");
 sessionStorage.removeItem("why-signed-out");
+await comeBack().catch(showSignInProblem);
+findIssuer().then((issuer) => {
+  byId("company").hidden = !issuer.authorize && !issuer.error;
+}, console.warn);
 showView();
 for (;;) {
   await poll();

@@ -8,6 +8,7 @@
 #include "plant/config.h"
 #include "plant/revoked_file.h"
 #include "relay/service.h"
+#include "signin/options.h"
 
 namespace weir {
 namespace {
@@ -20,8 +21,9 @@ std::vector<NodeKind> node_kinds() {
              return check_revoked_file(node);
            }},
           {"office",
-           {"office", "sources"},
+           {"office", "sources", "signin", "groups"},
            [](const Settings& settings, const NodeConfig& node) {
+             WEIR_TRY(signin::read_options(settings).status());
              return office::OfficeOptions::from(settings, node).status();
            }},
           {"gateway",

@@ -19,6 +19,8 @@ Action site_action(Arguments& arguments, std::function<Result<Text>(const InitOp
   const auto copies = arguments.option<Texts>("--copy", "A file to put in every node's folder");
   const auto plaintext = arguments.flag("--plaintext", "No TLS: tokens cross the network in clear");
   const auto update = arguments.flag("--update", "Rewrite an existing site, keeping its secrets");
+  const auto rotate = arguments.option<std::string>(
+      "--rotate", "Change the site's authority and secret, in three steps: trust, use and finish");
   return [=, init = std::move(init)]() -> Status {
     WEIR_ASSIGN(const Text advice, init({.folder = *folder,
                                          .hosts = absl::StrSplit(*hosts, ',', absl::SkipEmpty()),
@@ -26,7 +28,8 @@ Action site_action(Arguments& arguments, std::function<Result<Text>(const InitOp
                                          .overrides = *overrides,
                                          .copies = *copies,
                                          .plaintext = *plaintext,
-                                         .update = *update}));
+                                         .update = *update,
+                                         .rotate = *rotate}));
     fmt::print("{}", advice);
     return ok();
   };

@@ -5,6 +5,7 @@
 #include "office/amendment_routes.h"
 #include "office/routes.h"
 #include "pg/server.h"
+#include "signin/sign_in.h"
 #include "sql/server/service.h"
 
 namespace weir {
@@ -48,14 +49,16 @@ Status run_office(const LoadSettings& load) {
   WEIR_ASSIGN(const auto udp,
               gateway::UdpListeners::open(*host, gateway::kOfficeUdp,
                                           std::bind_front(&office::Office::take, node.get())));
-  node->report_too([&udp, &host] {
+  WEIR_ASSIGN(const auto people, signin::SignIn::mount(*host));
+  node->report_too([&udp, &host, &people] {
     std::vector<Alarm> alarms = udp.alarms();
+    std::ranges::copy(people->alarms(), std::back_inserter(alarms));
     std::ranges::copy(host->access_alarms(), std::back_inserter(alarms));
     return alarms;
   });
   WEIR_ASSIGN(const auto sql, mount_sql(*host, *node));
   office::mount_amendment_routes(*host, *node, *sql);
-  mount_postgresql(*host, *sql);
+  mount_postgresql(*host, *sql, people->passwords());
   mount_console(host->http());
   if (host->peers().size() > 1) watch_addresses(host->environment().runtime, load, *node);
   host->on_stop([&node] { return node->prepare_to_stop(); });

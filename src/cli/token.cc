@@ -35,7 +35,8 @@ Status check_is_limited(const Target& target, const std::string& name, const std
 const Command kAdd(
     "token add", "Make a token, and print its secret once", [](Arguments& arguments) {
       auto name = arguments.required<std::string>("name", "Who or what will use it");
-      auto role = arguments.required<std::string>("--role", "read, write, admin or gateway");
+      auto role =
+          arguments.required<std::string>("--role", "read, write, editor, admin or gateway");
       using Texts = std::vector<std::string>;
       const std::map<std::string, std::shared_ptr<Texts>> limits{
           {"source",

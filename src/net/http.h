@@ -15,10 +15,14 @@
 
 namespace weir {
 
-// What a route needs, or a token grants. `admin` may do everything.
+// What a route needs, or a token grants. `admin` may do everything, and `editor` may also read.
 // No token has `read_in_scope`. It is for a route that heeds the caller's scope, and a token with a
 // scope may use no other.
-enum class Role : uint8_t { anyone, read, write, admin, gateway, read_in_scope = 255 };
+enum class Role : uint8_t { anyone, read, write, admin, gateway, editor, read_in_scope = 255 };
+
+inline bool grants(Role held, Role needed) {
+  return held == needed || held == Role::admin || (held == Role::editor && needed == Role::read);
+}
 
 class Socket;
 

@@ -133,7 +133,7 @@ struct HttpServer::State {
       return forbidden("the token '{}' sees only some series, and cannot use {} {}", caller->name,
                        method, route->path);
     }
-    if (caller->role == Role::admin || caller->role == route->role) return &*route;
+    if (grants(caller->role, route->role)) return &*route;
     return forbidden("the token '{}' lacks the role for {} {}", caller->name, method, route->path);
   }
 
@@ -183,7 +183,7 @@ struct HttpServer::State {
     if (const Status read = read_body(connection, **route, holding, request); !read.ok()) {
       return refuse(request, read);
     }
-    const bool confirms = (*route)->role == Role::admin && confirm_admin;
+    const bool confirms = grants((*route)->role, Role::editor) && confirm_admin;
     const Status confirmed = confirms ? confirm_admin(request) : ok();
     // The token may have been revoked while the body came, or while the node asked its peers.
     if (const Status again = request.pass.check(); !again.ok()) return refuse(request, again);

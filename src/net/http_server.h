@@ -52,8 +52,9 @@ class HttpServer {
   // The same for a client that has proved no token. Only a few of those may wait at once.
   bool learns_tokens_for_a_stranger() const;
 
-  // Before `serve`. `confirm` runs before each handler for admins, and may block while this node
-  // learns of revocations. Its error is the answer; otherwise the token is checked once more.
+  // Before `serve`. `confirm` runs before each handler for admins or editors, and may block while
+  // this node learns of revocations. Its error is the answer; otherwise the token is checked once
+  // more.
   void confirm_admins_with(std::function<Status(const HttpRequest&)> confirm);
 
   // Before `serve`. Each answer gets this header. `value` is called from many threads.

@@ -12,6 +12,7 @@
 #include "net/tcp_transport.h"
 #include "node/access_log.h"
 #include "node/alarm_watch.h"
+#include "node/certificate_watch.h"
 #include "node/disk_probe.h"
 #include "node/process.h"
 #include "node/sole_token.h"
@@ -80,14 +81,17 @@ struct Host::State {
   const Settings settings;
   const NodeConfig config;
   const size_t held_bytes_max;
-  const Credentials peer_credentials{config.cluster_secret, config.tls};
+  const Credentials peer_credentials{
+      config.cluster_secrets.empty() ? "" : config.cluster_secrets.front(), config.tls};
   ThreadRuntime runtime;
   TokenTable tokens;
   TokenUse token_use;
   AccessLog access_log{posix_file_system(), config.data_folder + "/access-log", config.name,
                        settings.get(kAccessLogSize).bytes};
   HttpServer http{std::bind_front(&State::authenticate, this), held_bytes_max};
-  HttpServer peer_http{sole_token(config.cluster_secret, "peer")};
+  HttpServer peer_http{any_token_of(config.cluster_secrets, "peer")};
+  CertificateWatch certificates{config};
+  Authenticator sign_in = [](const std::string&) { return std::nullopt; };
   TcpTransport transport{config.name, runtime, peer_http, peer_credentials};
   AlarmWatch alarms{runtime, posix_file_system(), config.data_folder + "/alarms", config.name,
                     webhook_at(config.webhook_url)};
@@ -99,7 +103,8 @@ struct Host::State {
 
   std::optional<Principal> authenticate(const std::string& secret) {
     std::optional<Principal> caller = tokens.authenticate(secret);
-    if (caller) token_use.note(caller->name, monotonic_now());
+    if (!caller) return sign_in(secret);
+    token_use.note(caller->name, monotonic_now());
     return caller;
   }
 
@@ -193,6 +198,8 @@ std::vector<Alarm> Host::access_alarms() const {
   std::vector<Alarm> alarms =
       state_->token_use.alarms(state_->tokens, monotonic_now(), state_->runtime.wall_ns());
   std::ranges::move(state_->access_log.alarms(), std::back_inserter(alarms));
+  std::ranges::move(state_->certificates.alarms(state_->runtime.wall_ns()),
+                    std::back_inserter(alarms));
   return alarms;
 }
 
@@ -204,6 +211,8 @@ void Host::add_alarms(std::function<std::vector<std::pair<std::string, Alarm>>()
                       std::function<bool(const std::string&, const Alarm&)> sees) {
   state_->alarms.add(std::move(current), std::move(sees));
 }
+
+void Host::sign_in_with(Authenticator people) { state_->sign_in = std::move(people); }
 
 void Host::on_run(std::function<Status()> start) { state_->starters.push_back(std::move(start)); }
 
@@ -221,6 +230,7 @@ Status Host::run() {
   for (uint64_t seconds = 1; true; ++seconds) {
     std::this_thread::sleep_for(1s);
     if (seconds % kReleaseMemoryEverySeconds == 0) release_free_memory();
+    state_->certificates.read_again();
     const Status read = state_->read_tokens();
     if (!read.ok() && read != last) log::error("keeping the earlier tokens: {}", message_of(read));
     last = read;

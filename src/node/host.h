@@ -44,7 +44,10 @@ class Host {
   const Credentials& peer_credentials() const;
   TokenTable& tokens();
   AccessLog& access_log();
-  // Those about tokens and the access log, which a node shows as its own. From any thread.
+  // Before `run`. `people` judges each secret that is no token of this site.
+  void sign_in_with(Authenticator people);
+  // Those about tokens, certificates and the access log, which a node shows as its own. From any
+  // thread.
   std::vector<Alarm> access_alarms() const;
 
   // These run on the loop: `collect` for each GET /metrics, `current` also once a second. Alarms

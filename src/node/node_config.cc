@@ -1,9 +1,12 @@
 #include "node/node_config.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 
 #include "base/file_system.h"
 #include "net/address.h"
+#include "net/company_certificate.h"
 #include "node/tokens.h"
 
 namespace weir {
@@ -27,6 +30,10 @@ const Text kRevokedFile{
 const Text kCertificate{"tls.certificate", "", "This node's certificate, in PEM."};
 const Text kKey{"tls.key", "", "The certificate's private key, in PEM."};
 const Text kAuthority{"tls.authority", "", "The authority that signs this cluster's nodes."};
+const Text kCompanyCertificate{
+    "tls.company_certificate", "",
+    "A server certificate for clients that call this node by one of its names. Read every second."};
+const Text kCompanyKey{"tls.company_key_file", "", "That certificate's private key, in PEM."};
 const Setting<bool> kPlaintext{"tls.plaintext", "false",
                                "Allow ports without TLS on addresses other than loopback."};
 const Text kWebhook{"alarms.webhook", "", "A URL that gets a POST as each alarm starts and ends."};
@@ -83,12 +90,19 @@ class Reader {
   }
 
   Status read_tls() {
-    if (config_.tls.certificate.empty()) return ok();
+    const bool has_company_certificate = !settings_.get(kCompanyCertificate).empty();
+    if (config_.tls.certificate.empty() && !has_company_certificate) return ok();
+    WEIR_TRY(require(kCertificate));
     WEIR_TRY(require(kKey));
     const Result<TlsContext> context = make_tls_context(config_.tls, false);
     WEIR_TRY(about(kCertificate, context.status()));
     config_.clients.tls = *context;
-    return ok();
+    if (!has_company_certificate) return ok();
+    WEIR_TRY(require(kCompanyKey));
+    config_.company_certificate = std::make_shared<CompanyCertificate>(
+        TlsFiles{settings_.path(kCompanyCertificate), settings_.path(kCompanyKey)});
+    config_.clients.tls = CompanyCertificate::offer_beside(*context, config_.company_certificate);
+    return about(kCompanyCertificate, config_.company_certificate->read());
   }
 
   Status check_port(const std::string& text) const {
@@ -127,11 +141,14 @@ class Reader {
   }
 
   Status read_cluster_secret() {
-    WEIR_ASSIGN(config_.cluster_secret, read_secret(settings_.path(kSecretFile)));
-    if (config_.cluster_secret.size() >= kSecretCharactersMin &&
-        config_.cluster_secret.find_first_of(": \t\r\n") == std::string::npos) {
+    WEIR_ASSIGN(const std::string lines, read_secret(settings_.path(kSecretFile)));
+    config_.cluster_secrets = absl::StrSplit(lines, absl::ByAnyChar("\r\n"), absl::SkipEmpty());
+    const auto is_sound = [](const std::string& secret) {
+      return secret.size() >= kSecretCharactersMin &&
+             secret.find_first_of(": \t") == std::string::npos;
+    };
+    if (!config_.cluster_secrets.empty() && std::ranges::all_of(config_.cluster_secrets, is_sound))
       return ok();
-    }
     return invalid("the secret is one word of {} characters or more, with no colon",
                    kSecretCharactersMin);
   }

@@ -11,6 +11,8 @@
 
 namespace weir {
 
+class CompanyCertificate;
+
 // A member of this node's cluster, from the settings `peers.NAME.url` and `peers.NAME.http`.
 struct Peer {
   NodeName name;
@@ -25,11 +27,13 @@ struct NodeConfig {
   ListenOptions peer_port;  // no address on a relay
   std::string pg_address;   // may be empty
   std::vector<Peer> peers;
-  std::string cluster_secret;
+  // A node shows its peers the first, and takes any. There are two while the secret is changed.
+  std::vector<std::string> cluster_secrets;
   std::string tokens_file;
   std::string revoked_file;
   TlsFiles tls;
-  std::string webhook_url;  // may be empty
+  std::shared_ptr<CompanyCertificate> company_certificate;  // may be null
+  std::string webhook_url;                                  // may be empty
   log::Level log_level = log::Level::info;
   bool log_json = false;
 };

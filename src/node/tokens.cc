@@ -68,10 +68,10 @@ Result<NewToken> make_token(const std::string& name, Role role) {
 }
 
 Result<Role> parse_role(std::string_view text) {
-  for (const Role role : {Role::read, Role::write, Role::admin, Role::gateway}) {
+  for (const Role role : {Role::read, Role::write, Role::editor, Role::admin, Role::gateway}) {
     if (text == name_of(role)) return role;
   }
-  return invalid("'{}' is not a role: read, write, admin or gateway", text);
+  return invalid("'{}' is not a role: read, write, editor, admin or gateway", text);
 }
 
 std::string_view name_of(Role role) {
@@ -80,6 +80,8 @@ std::string_view name_of(Role role) {
       return "read";
     case Role::write:
       return "write";
+    case Role::editor:
+      return "editor";
     case Role::admin:
       return "admin";
     case Role::gateway:

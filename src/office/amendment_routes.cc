@@ -154,11 +154,11 @@ Result<HttpResponse> withdraw(const CatalogDesk& desk, const HttpRequest& reques
 
 void mount_amendment_routes(Host& host, Office& office, SqlEngine& sql) {
   const CatalogDesk desk{host.environment().runtime, office};
-  host.http().route("POST", "/admin/amendments", Role::admin,
+  host.http().route("POST", "/admin/amendments", Role::editor,
                     taking({.texts = {"source", "db", "key", "field", "at", "value", "estimated",
                                       "disregard_from", "until", "reason"}},
                            desk.serve(std::bind_front(amend, std::ref(sql)))));
-  host.http().route("DELETE", "/admin/amendments", Role::admin,
+  host.http().route("DELETE", "/admin/amendments", Role::editor,
                     taking({.texts = {"number", "reason"}}, desk.serve(withdraw)));
 }
 

@@ -108,7 +108,7 @@ void mount_sensor_routes(Host& host, Office& office) {
   HttpServer& http = host.http();
   http.route("GET", "/sensors", Role::read_in_scope, desk.serve(list));
   http.route(
-      "PUT", "/admin/sensors", Role::admin,
+      "PUT", "/admin/sensors", Role::editor,
       taking({.texts = {"encoding"}, .flags = {"merge", "replace", "dry_run"}}, desk.serve(import)),
       kSensorFileBytesMax);
   http.route("GET", kHistoryPath, Role::admin, desk.serve(send_history));

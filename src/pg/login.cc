@@ -16,6 +16,7 @@ constexpr uint32_t kKerberosRequest = 80877104;
 
 enum Authentication : int32_t {
   kAccepted = 0,
+  kPassword = 3,
   kSaslOffer = 10,
   kSaslContinue = 11,
   kSaslFinal = 12
@@ -32,7 +33,7 @@ Result<std::string> ask_client(Channel& channel, Authentication step, std::strin
   send_authentication(channel, step, data);
   WEIR_TRY(channel.flush());
   WEIR_ASSIGN(Message answer, channel.read(kLoginBytesMax));
-  if (answer.type != 'p') return invalid("expected a SCRAM message");
+  if (answer.type != 'p') return invalid("expected a password");
   return std::move(answer.body);
 }
 
@@ -101,8 +102,8 @@ Result<Startup> read_startup(Socket& socket, Channel& channel, const TlsContext&
   return invalid("this port speaks version 3 of PostgreSQL's protocol");
 }
 
-Result<TokenRecord> log_in(Socket& socket, Channel& channel, const TokenTable& tokens,
-                           const std::string& user, std::string& proved) {
+Result<Login> log_in(Socket& socket, Channel& channel, const TokenTable& tokens,
+                     const std::string& user, std::string& proved) {
   const std::optional<TokenRecord> token = tokens.find(user);
   ScramExchange scram(token ? token->scram : decoy_for(user), socket.certificate_hash(),
                       to_hex(secure_random(18)));
@@ -117,14 +118,32 @@ Result<TokenRecord> log_in(Socket& socket, Channel& channel, const TokenTable& t
   WEIR_ASSIGN(const std::string client_final, ask_client(channel, kSaslContinue, server_first));
   WEIR_ASSIGN(const std::string server_final, scram.finish(client_final));
   if (token) proved = token->name;
-  if (!token || (token->role != Role::read && token->role != Role::admin)) {
+  if (!token || !grants(token->role, Role::read)) {
     return forbidden("the token '{}' lacks the read role", user);
   }
   if (token->has_expired()) return forbidden("the token '{}' has expired", user);
   WEIR_TRY(tokens.standing_of(*token));
   send_authentication(channel, kSaslFinal, server_final);
   send_authentication(channel, kAccepted, "");
-  return *token;
+  return Login{token->scope.value, [&tokens, name = user, hash = token->secret_hash] {
+                 const std::optional<TokenRecord> now = tokens.find(name);
+                 if (!now || now->secret_hash != hash) return forbidden("this token was revoked");
+                 if (now->has_expired()) return forbidden("this token has expired");
+                 return tokens.standing_of(*now);
+               }};
+}
+
+Result<Login> log_in_person(Channel& channel, signin::Passwords& people, const std::string& user,
+                            std::string& proved) {
+  WEIR_ASSIGN(const std::string message, ask_client(channel, kPassword, ""));
+  ByteReader in(message);
+  const std::string password = take_text(in);
+  // It is of a token that this node does not know, and must not reach the directory.
+  if (password.starts_with("weir_"))
+    return absl::UnauthenticatedError("password authentication failed");
+  WEIR_ASSIGN(const signin::Passwords::Session session, people.log_in(user, password, proved));
+  send_authentication(channel, kAccepted, "");
+  return Login{session.principal.scope, session.check};
 }
 
 }  // namespace weir::pg

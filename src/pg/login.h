@@ -5,6 +5,7 @@
 
 #include "node/tokens.h"
 #include "pg/channel.h"
+#include "signin/passwords.h"
 
 namespace weir::pg {
 
@@ -18,9 +19,17 @@ struct Startup {
 // With `tls`, a client that does not ask for it is refused.
 Result<Startup> read_startup(Socket& socket, Channel& channel, const TlsContext& tls);
 
-// Gives the token whose secret the client proved to know. It has the read or admin role.
-// `proved` gets its name even if it is refused.
-Result<TokenRecord> log_in(Socket& socket, Channel& channel, const TokenTable& tokens,
-                           const std::string& user, std::string& proved);
+// A client that may read.
+struct Login {
+  TokenScope scope;
+  TokenPass::Check check;  // whether it still may. It never blocks
+};
+
+// By a token, whose secret the client proves to know. `proved` gets its name even if it is refused.
+Result<Login> log_in(Socket& socket, Channel& channel, const TokenTable& tokens,
+                     const std::string& user, std::string& proved);
+// The same by a company's password, which the client must send as it is.
+Result<Login> log_in_person(Channel& channel, signin::Passwords& people, const std::string& user,
+                            std::string& proved);
 
 }  // namespace weir::pg

@@ -13,8 +13,12 @@ constexpr Duration kStallTimeout = 2min;
 
 class Server {
  public:
-  Server(Host& host, SqlEngine& engine)
-      : http_(host.http()), tokens_(host.tokens()), log_(host.access_log()), engine_(engine) {}
+  Server(Host& host, SqlEngine& engine, signin::Passwords* people)
+      : http_(host.http()),
+        tokens_(host.tokens()),
+        people_(people),
+        log_(host.access_log()),
+        engine_(engine) {}
 
   Status open(const ListenOptions& options) {
     tls_ = options.tls;
@@ -68,7 +72,9 @@ class Server {
     Caller caller{.address = socket.peer_address(), .protocol = "postgresql"};
     const std::string user = startup.parameters["user"];
     const std::optional<TokenRecord> known = tokens_.find(user);
-    const Result<TokenRecord> login = log_in(socket, channel, tokens_, user, caller.token);
+    const Result<Login> login = people_ != nullptr && !known
+                                    ? log_in_person(channel, *people_, user, caller.token)
+                                    : log_in(socket, channel, tokens_, user, caller.token);
     // psql hangs up once, to ask its user for the password.
     if (!absl::IsUnavailable(login.status()))
       log_.add_attempt(caller, "user " + user, login.status());
@@ -76,24 +82,24 @@ class Server {
         (!http_.learns_tokens_for_a_stranger() || tokens_.find(user) != known)) {
       return unavailable("this node may not know of that token yet");
     }
-    WEIR_ASSIGN(const TokenRecord token, login);
-    caller.scope = token.scope.value;
-    if (!place.claim(token.name, [this, token] { return check(token).ok(); })) {
+    WEIR_TRY(login.status());
+    caller.scope = login->scope;
+    if (!place.claim(caller.token, [check = login->check] { return check().ok(); })) {
       return no_space("too many connections");
     }
     socket.set_timeout(std::max(kStallTimeout, engine_.time_limit()));
 
     visit.session = engine_.open_session(caller);
     const uint64_t key = new_key();
-    Variables& variables = visit.variables.emplace(token.name, key >> 32);
+    Variables& variables = visit.variables.emplace(user, key >> 32);
     for (const auto& [name, value] : startup.parameters) {
       // Any database name will do: there is one.
       if (name != "user" && name != "database") WEIR_TRY(variables.set(name, value, false));
     }
     variables.keep_as_defaults();
 
-    const auto still_allowed = [this, token, caller, user] {
-      Status allowed = check(token);
+    const auto still_allowed = [this, check = login->check, caller, user] {
+      Status allowed = check();
       if (!allowed.ok()) log_.add_attempt(caller, "user " + user, allowed);
       return allowed;
     };
@@ -104,12 +110,6 @@ class Server {
     visit.key = enlist(key, executor);
     channel.compose('K', [&](std::string& out) { put(out, visit.key); });
     return begin_conversation(channel, executor, variables, still_allowed);
-  }
-
-  Status check(const TokenRecord& token) const {
-    const std::optional<TokenRecord> now = tokens_.find(token.name);
-    if (!now || now->secret_hash != token.secret_hash) return forbidden("this token was revoked");
-    return now->has_expired() ? forbidden("this token has expired") : tokens_.standing_of(*now);
   }
 
   // Clients read the key's halves as a process id, which must be positive, and a secret.
@@ -130,6 +130,7 @@ class Server {
 
   const HttpServer& http_;
   const TokenTable& tokens_;
+  signin::Passwords* const people_;
   AccessLog& log_;
   SqlEngine& engine_;
   TlsContext tls_;
@@ -143,12 +144,12 @@ class Server {
 
 namespace weir {
 
-void mount_postgresql(Host& host, SqlEngine& engine) {
+void mount_postgresql(Host& host, SqlEngine& engine, signin::Passwords* people) {
   ListenOptions options = host.config().clients;
   options.address = host.config().pg_address;
   options.cuts_idle = false;
   if (options.address.empty()) return;
-  host.on_run([options, server = std::make_shared<pg::Server>(host, engine)] {
+  host.on_run([options, server = std::make_shared<pg::Server>(host, engine, people)] {
     return server->open(options);
   });
 }

@@ -150,6 +150,12 @@ Status check_peers_accept(SSL_CTX* tls, const TlsFiles& files, const std::string
   } else {
     X509_VERIFY_PARAM_set1_host(wanted, host.c_str(), host.size());
   }
+  for (const int purpose : {X509_PURPOSE_SSL_SERVER, X509_PURPOSE_SSL_CLIENT}) {
+    if (X509_check_purpose(SSL_CTX_get0_certificate(tls), purpose, 0) == 1) continue;
+    return invalid(
+        "nodes call each other, so it must be good for both a server and a client. Give a "
+        "certificate that is only a server's as tls.company_certificate");
+  }
   if (X509_verify_cert(check.get()) != 1) {
     return invalid("peers that call {} would refuse it: {}", host,
                    X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));

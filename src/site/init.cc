@@ -127,6 +127,10 @@ Result<std::string> write_site(const InitOptions& options, SitePlan plan, const 
   const SiteFolder site(options.folder);
   WEIR_TRY(site.check_keeps_settings(plan));
   std::string text;
+  if (!options.rotate.empty()) {
+    if (!options.update) return invalid("--rotate is for an existing site, so add --update");
+    WEIR_ASSIGN(text, site.rotate(options.rotate, plan));
+  }
   for (const Role granted : {Role::admin, Role::write, Role::read}) {
     WEIR_ASSIGN(const std::string before, site.tokens());
     WEIR_TRY(site.add_token(std::string(name_of(granted)), granted).status());

@@ -19,6 +19,7 @@ struct InitOptions {
   std::vector<std::string> copies;     // files to put in every node's folder
   bool plaintext = false;
   bool update = false;  // the folder may hold a site already
+  std::string rotate;   // a step of SiteFolder::rotate, or empty
 };
 
 // From SOURCE=KEY, or from the path of the SOURCE.pub that a plant's init wrote.

@@ -151,8 +151,10 @@ Status SiteFolder::check_keeps_settings(const SitePlan& plan) const {
 
 Status SiteFolder::write_nodes(SitePlan plan) const {
   if (plan.nodes.at(0).peer_port != 0) {
-    WEIR_ASSIGN(plan.files["cluster.secret"],
-                keep("cluster.secret", [] { return to_hex(secure_random(24)) + "\n"; }));
+    for (const std::string& generation : generations()) {
+      WEIR_ASSIGN(const std::string secret, keep_secret(generation));
+      plan.files["cluster.secret"] += secret.ends_with('\n') ? secret : secret + '\n';
+    }
   }
   for (const NodePlan& node : plan.nodes) {
     if (plan.tls) WEIR_TRY(certify(plan, node));
@@ -165,15 +167,16 @@ Status SiteFolder::write_nodes(SitePlan plan) const {
 }
 
 Status SiteFolder::certify(const SitePlan& plan, const NodePlan& node) const {
-  Authority authority;
-  WEIR_ASSIGN(authority.key, keep("authority.key", make_private_key));
-  WEIR_ASSIGN(authority.certificate, keep("authority.crt", [&] {
-                return make_authority_certificate(plan.name, authority.key);
-              }));
+  std::string trusted;
+  for (const std::string& generation : generations()) {
+    WEIR_ASSIGN(const Authority one, keep_authority(generation, plan));
+    trusted += one.certificate;
+  }
+  WEIR_ASSIGN(const Authority authority, keep_authority(generations().front(), plan));
   WEIR_ASSIGN(const std::string key, keep(node.name + "/node.key", make_private_key));
   WEIR_ASSIGN(const std::string certificate,
               make_node_certificate(authority, node.name, node.host, key));
-  WEIR_TRY(write(node.name + "/authority.crt", authority.certificate));
+  WEIR_TRY(write(node.name + "/authority.crt", trusted));
   return write(node.name + "/node.crt", certificate);
 }
 

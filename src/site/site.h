@@ -15,6 +15,7 @@
 
 #include "link/format/keys.h"
 #include "net/http.h"
+#include "site/certificates.h"
 
 namespace weir {
 
@@ -58,12 +59,23 @@ class SiteFolder {
   // Refuses a plan that would drop a setting from a node that is here already, move its data,
   // or rename it or its source.
   Status check_keeps_settings(const SitePlan& plan) const;
+  // Takes one step in the change of the site's authority and secret, and says what to do next.
+  // Nodes of adjoining steps talk to each other, and a step may be repeated:
+  //   trust   makes new ones in `next/`, which nodes then accept too;
+  //   use     has the nodes show those;
+  //   finish  drops the old ones.
+  Result<std::string> rotate(const std::string& step, const SitePlan& plan) const;
   Status write_nodes(SitePlan plan) const;
   Status write(const std::string& name, std::string_view contents) const;
 
  private:
   Result<std::string> keep(const std::string& name,
                            const std::function<Result<std::string>()>& make) const;
+  bool has(const std::string& name) const;
+  // The folders with a secret and an authority that nodes accept. They show those of the first.
+  std::vector<std::string> generations() const;
+  Result<std::string> keep_secret(const std::string& generation) const;
+  Result<Authority> keep_authority(const std::string& generation, const SitePlan& plan) const;
   Status certify(const SitePlan& plan, const NodePlan& node) const;
 
   std::string path_;
