@@ -39,6 +39,7 @@ class Chain {
   void require_convergence();
 
   // Each of these ends the world, so only the census judges the office (lost_plant.cc).
+  Position given_up_through();
   void lose_plant_for_good();
   void rebuild_plant_twice();
 

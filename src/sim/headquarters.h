@@ -25,6 +25,7 @@ class Headquarters {
 
   // Its gateways' faults, if it has any gateways, come and go with its own.
   void tend(double gateway_fault_share = 0);
+  bool has_emptied_a_gateway() const { return outposts_ && outposts_->have_lost_a_disk(); }
   void heal();
   std::string describe() const;
 

@@ -1,5 +1,6 @@
 // Fates after which the office has the last copy of all that it has received.
 #include "sim/chain.h"
+#include "store/read/snapshot_parts.h"
 
 namespace weir::sim {
 namespace {
@@ -56,6 +57,19 @@ void Chain::require_shown(const Census::Ticks& ticks, std::string_view although)
   if (!has_rot) fail(fmt::format("{}, and no replica can be read", although));
 }
 
+// As far as every replica that can be read knows.
+Position Chain::given_up_through() {
+  std::optional<Position> least;
+  for (const office::ReplicaView& replica : std::vector(office_.chain(source_)->replicas)) {
+    const SnapshotPtr shown = office_.peek_on(replica.node, source_);
+    if (!shown) continue;
+    const auto& breaks = shown->parts().breaks;
+    const Position own = breaks.empty() ? Position{} : breaks.back().facts.new_after;
+    least = std::min(least.value_or(own), own);
+  }
+  return least.value_or(Position{});
+}
+
 void Chain::lose_plant_for_good() {
   calm_down_and_lose_plant();
   run_.mark("plant lost for good");
@@ -65,13 +79,23 @@ void Chain::lose_plant_for_good() {
     if (const SnapshotPtr shown = office_.peek_on(replica.node, source_))
       named = std::max<SeriesId>(named, shown->series_count());
   }
+  // A gateway may solve further spans only once a ruling has let the office merge its ticks. Those
+  // in a range that was given up by then are kept, and wait for an admission.
+  Census::Ticks due;
+  const auto note_what_is_due = [&] {
+    count_spans();
+    const Position given_up = given_up_through();
+    std::ranges::copy_if(census_->stored_with_names(named), std::inserter(due, due.end()),
+                         [&](const Landmark& tick) { return tick.position > given_up; });
+  };
   const auto holds_more = [this] { return office_.holds_spans_behind_a_gap(source_); };
   for (int rulings = 0; rulings < kRulingsMax && holds_more() && !run_.failed(); ++rulings) {
+    note_what_is_due();
     if (rule_at_any_risk()) run_.mark("gap of a dead plant given up");
   }
-  count_spans();
+  note_what_is_due();
   run_.require(at(source_, census_->require_all_kept()));
-  require_shown(census_->stored_with_names(named), "the operator has given up each gap");
+  require_shown(due, "the operator has given up each gap");
 }
 
 void Chain::rebuild_plant_twice() {

@@ -77,6 +77,7 @@ void Outposts::strike() {
   fake::Disk& disk = outpost.machine.disk;
   if (run_.chance(0.4)) mend(outpost);
   const auto replace_disk = [&](const fake::Disk::Image& image) {
+    lost_a_disk_ = true;
     crash(outpost, true);
     disk.restore(image);
   };

@@ -25,6 +25,7 @@ class Outposts {
   // Ends every fault. A gateway that has lied is restarted.
   void heal();
   bool have_had_rot() const { return rotten_; }
+  bool have_lost_a_disk() const { return lost_a_disk_; }
   std::string describe() const;
 
  private:
@@ -48,6 +49,7 @@ class Outposts {
   gateway::GatewayOptions options_{.data_folder = "/data", .solver_threads = 3};
   std::list<Outpost> outposts_;
   bool rotten_ = false;
+  bool lost_a_disk_ = false;
 };
 
 }  // namespace weir::sim

@@ -44,14 +44,19 @@ void Chain::fill_gap(const std::string& code) {
   by_disk ? office_.import(plant().export_range(code)) : plant().resend(code);
 }
 
-// A full pool has no room for the spans that would prove whose the others are.
+// A full pool has no room for the spans that would prove whose the others are. And a gateway that
+// is emptied may have passed on an ended history's last spans, but never the heads that prove them.
 bool Chain::is_last_resort(const std::string& risks, const office::ChainReport& report) {
   constexpr Duration kPatience = 35s;  // most of the time that an office has to heal
   if (risks.find("third-history") == std::string::npos) return false;
   unproved_since_ = unproved_since_.value_or(run_.now());
   const auto is_full = [](const auto& one) { return one.alarm.code == "pool_full"; };
-  return run_.scale == Scale::cramped && run_.now() - *unproved_since_ >= kPatience &&
-         std::ranges::any_of(report.alarms, is_full);
+  if (run_.now() - *unproved_since_ < kPatience) return false;
+  const std::optional<office::Successor>& next = report.successor;
+  if (office_.has_emptied_a_gateway() && next && next->left_out && next->old &&
+      next->left_out->last > next->old->head.position)
+    return true;
+  return run_.scale == Scale::cramped && std::ranges::any_of(report.alarms, is_full);
 }
 
 // The operator knows whether two plants ran side by side, and when the old one was last used. Only
