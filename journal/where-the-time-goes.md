@@ -123,3 +123,8 @@ that lost 29% of its time were current after 91 and 94 s. The run with the trans
 The last three chains each had a replica with 17 or 31% withheld, though others with such a replica were quick. That was not traced. So the next steps are to solve earlier, and to hold third copies back in the last seconds.
 
 **Readers are no better.** A query without `source` still waits for the slowest chain, and one chain raised `chain_unreadable` in each run. That is [the board's](board.md) job. The syncs here are quick enough for it.
+
+## After earlier solving, and third copies that wait
+
+Three questions need separate machines. Do [riders in step](riders-in-step.md) and third copies that yield shorten the last 15 s? Does a port take more when it sends nothing, which decides whether third copies cost a node its intake?
+And what do two slow office machines and a slow site cost, beside the transfer?
