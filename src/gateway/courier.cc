@@ -34,6 +34,10 @@ constexpr Duration kBacklogJudgedAfter = 1500ms;
 // A quiet chain's sealed spans can overlap on a WAN that another chain fills. Holding its live
 // spans back for so little would only make more of them cross.
 constexpr uint64_t kBacklogBytesMin = 64'000;
+// Live spans that take under a 32nd of a backlog's WAN go ahead in its last seconds. The chain is
+// then current with its last sealed span, and not a thousand puts later.
+constexpr uint64_t kFarSmallerTimes = 32;
+constexpr Duration kBacklogsEnd = 15s;
 // Time to have tried each of several office nodes.
 constexpr Duration kHinderedAfter = 1min;
 // Longer than any timeout. A large span that fails more rarely has moved on in between.
@@ -93,10 +97,16 @@ bool Courier::backlog_lasts() const {
           sealed_.bytes_under_way * (took / 1ms) > backlog_bytes_ * (kBacklogLastsAfter / 1ms));
 }
 
+bool Courier::backlog_ends_with_room() const {
+  return kFarSmallerTimes * live_bytes_beside_backlog_ < backlog_bytes_ &&
+         waiting_bytes_ < backlog_bytes_per_s_ * (kBacklogsEnd / 1s);
+}
+
 // The office could only hold a live span behind the backlog. Meanwhile that would take the
 // backlog's room on the WAN, and later cross again as a part of its sealed span.
 bool Courier::waits_for_backlog(Position last) const {
-  if (!office_.is_remote() || sealed_.bytes_under_way < kBacklogBytesMin || !backlog_lasts())
+  if (!office_.is_remote() || sealed_.bytes_under_way < kBacklogBytesMin || !backlog_lasts() ||
+      backlog_ends_with_room())
     return false;
   return std::ranges::any_of(sealed_.under_way, [&](const SpanId& sealed) {
     return sealed.range.last <= last && !stock()->rows.covers(sealed.range);
@@ -117,6 +127,7 @@ void Courier::hear(const Upload& upload, const std::vector<LiveCache::Entry>& sp
   std::vector<LiveSpan> sent;
   // A pile comes faster than an office takes it, so its spans wait their turn too.
   for (const LiveCache::Entry& span : spans) {
+    if (backlog_since_) live_bytes_beside_backlog_ += span.proof.span.size_bytes;
     if (upload.patient() || has_backlog || is_in_stock(span.proof.span)) continue;
     sent.push_back({span.proof, *span.bytes});
   }
@@ -355,7 +366,7 @@ void Courier::put_more() {
   }
   if (sealed_.under_way.empty()) {
     backlog_since_.reset();
-    backlog_bytes_ = 0;
+    backlog_bytes_ = live_bytes_beside_backlog_ = 0;
   } else if (!backlog_since_) {
     backlog_since_ = runtime_.now();
   }

@@ -92,6 +92,7 @@ class Courier {
   bool has_been_sent_all_rows(const SpanId& span, const Stock& stock) const;
   bool is_in_stock(const SpanId& span) const;
   bool backlog_lasts() const;
+  bool backlog_ends_with_room() const;
   bool waits_for_backlog(Position last) const;
   bool has_room(const Queue& queue);
   void heed(const Stock& stock);
@@ -121,9 +122,10 @@ class Courier {
   Queue live_;
   Queue sealed_;
   std::deque<std::pair<Duration, uint64_t>>
-      live_puts_;                          // when each has lately ended, and its bytes
-  std::optional<Duration> backlog_since_;  // sealed spans have been under way without a pause
-  uint64_t backlog_bytes_ = 0;             // that have been put since
+      live_puts_;                           // when each has lately ended, and its bytes
+  std::optional<Duration> backlog_since_;   // sealed spans have been under way without a pause
+  uint64_t backlog_bytes_ = 0;              // that have been put since
+  uint64_t live_bytes_beside_backlog_ = 0;  // that have come since
   uint64_t backlog_bytes_per_s_ = 0;
   Duration sealed_wait_until_ = Duration::min();  // for one that has failed to be asked about again
   Duration survey_at_ = Duration::min();

@@ -36,6 +36,23 @@ TEST_F(ThroughAGateway, LiveSpansDoNotPileUpAtTheOfficeBehindALongBacklog) {
   EXPECT_LT(world_.chain().report.lag.value(), 1s);
 }
 
+TEST_F(ThroughAGateway, LiveSpansThatCostLittleCrossBeforeTheBacklogHasEnded) {
+  gateway_.wan().is_cut = true;
+  world_.plant().rows_per_tick = 10'000;
+  world_.run_for(12s);
+  world_.plant().rows_per_tick = 4;
+  world_.run_for(3s);
+  gateway_.wan().bytes_per_s = 600e3;
+  gateway_.wan().is_cut = false;
+  world_.run_for(6s);
+  ASSERT_GT(waiting_bytes(), 3'000'000);
+  ASSERT_TRUE(world_.eventually([&] { return waiting_bytes() < 2'000'000; }, 60s));
+  const std::vector<Range> held = world_.office("o1").replica("s01")->store().holdings().held;
+  ASSERT_FALSE(held.empty());
+  EXPECT_GT(held.back().last + 14, world_.plant().store().position());  // half a second
+  EXPECT_GT(held.back().last - held.back().after, 5 * 28);
+}
+
 TEST(BehindAGap, AReplicaHoldsOnlySoManyLiveSpans) {
   World world({.nodes = 1});
   world.link().loss = 1;
