@@ -39,3 +39,6 @@ target_link_libraries(transfer_bench weir_transfer)
 
 add_executable(transfer_model transfer_model_main.cc plain_main.cc)
 target_link_libraries(transfer_model weir_transfer weir_fake)
+
+add_executable(settle_bench settle_main.cc)
+target_link_libraries(settle_bench weir_store)

@@ -112,6 +112,19 @@ Status RowAudit::add(Slice slice) {
   return ok();
 }
 
+Status RowAudit::add_unhashed(const Rows& rows) {
+  const std::pair first(int64_t{rows.series.front()}, rows.time_ns.front());
+  if (first <= std::pair(last_.series, last_.time_ns) || !all_equal<SeriesId>(rows.series) ||
+      !rise_strictly(rows.time_ns)) {
+    return out_of_order(rows.series.front(), rows.time_ns.front());
+  }
+  if (first.first != last_.series) used_series_.push_back(rows.series.front());
+  const Position* ticks = ticks_of(rows);
+  last_ = {first.first, rows.time_ns.back(), ticks != nullptr ? ticks[rows.size() - 1].value : 0};
+  row_count_ += rows.size();
+  return ok();
+}
+
 // Also lists the series.
 Status RowAudit::add_order(Slice slice) {
   const auto series = slice.of(slice.rows.series);

@@ -30,6 +30,8 @@ class RowAudit {
       : table_(table), on_rewrite_(std::move(on_rewrite)) {}
 
   Status add(Slice slice);
+  // For rows without values, which then are not in the checksum.
+  Status add_unhashed(const Rows& rows);
 
   uint64_t row_count() const { return row_count_; }
   uint64_t row_checksum() const { return row_checksum_; }

@@ -195,31 +195,34 @@ bool summarize(Slice slice, BlockSummary& summary) {
 
 }  // namespace
 
-BlockInfo encode_block(Slice slice, SpanKind kind, const TickTable& table,
-                       const Borrowings& borrowings, std::string& out) {
+BlockInfo encode_block(Slice slice, SpanKind kind, const TickTable& table, const Loan& loan,
+                       std::string& out) {
   thread_local std::vector<Run> runs;
   thread_local TimingColumns timing;
-  thread_local std::string column;
-  ByteWriter writer(column);
-  ByteWriter parts(out);
+  thread_local std::string run_column;
+  thread_local std::string values;
   find_runs(slice, runs);
   const BlockInfo block = describe_block(slice);
-  encode_timing(runs, block.min_time_ns, slice.moments(table), table, borrowings.loan, timing);
-
-  column.clear();
-  encode_runs(runs, writer);
-  parts.sized(column);
-  parts.sized(timing.times);
-  if (BlockParts same; same.split(borrowings.same_values) && same.runs == column) {
-    parts.sized(same.values);
-  } else {
-    column.clear();
-    encode_any_values(runs, slice, kind, writer);
-    parts.sized(column);
-  }
-  parts.sized(timing.ticks);
-  parts.raw(timing.sharing);
+  encode_timing(runs, block.min_time_ns, slice.moments(table), table, loan, timing);
+  run_column.clear();
+  ByteWriter run_writer(run_column);
+  encode_runs(runs, run_writer);
+  values.clear();
+  ByteWriter value_writer(values);
+  encode_any_values(runs, slice, kind, value_writer);
+  BlockParts{run_column, timing.times, values, timing.ticks, timing.sharing}.join(out);
   return block;
+}
+
+void encode_copy(const CopiedBlock& copy, const TickTable& table, const Loan& loan,
+                 std::string& out) {
+  thread_local TimingColumns timing;
+  const Run whole{.size = copy.info.row_count};
+  encode_timing({&whole, 1}, copy.info.min_time_ns, Slice{copy.rows, 0, whole.size}.moments(table),
+                table, loan, timing);
+  BlockParts old;
+  WEIR_CHECK(old.split(copy.bytes));  // it has been decoded
+  BlockParts{old.runs, timing.times, old.values, timing.ticks, timing.sharing}.join(out);
 }
 
 Status decode_block(std::string_view bytes, const BlockInfo& block, Columns columns,

@@ -23,15 +23,19 @@ struct Slice {
   }
 };
 
-// What a block can take from others.
-struct Borrowings {
-  Loan loan;
-  std::string same_values;  // a block with the same rows, but perhaps other ticks; or empty
+// A block of one run that passes from one span to another. Its values stay as they are coded. Its
+// times and ticks cannot, since they refer to the span's table of ticks and to its other blocks.
+struct CopiedBlock {
+  BlockInfo info;
+  std::string_view bytes;
+  Rows rows;  // without values
 };
 
 // Appends 1 to kBlockRowsMax sorted rows, and returns what `describe_block` would.
-BlockInfo encode_block(Slice slice, SpanKind kind, const TickTable& table,
-                       const Borrowings& borrowings, std::string& out);
+BlockInfo encode_block(Slice slice, SpanKind kind, const TickTable& table, const Loan& loan,
+                       std::string& out);
+void encode_copy(const CopiedBlock& copy, const TickTable& table, const Loan& loan,
+                 std::string& out);
 
 // `table` is needed only for positions.
 Status decode_block(std::string_view bytes, const BlockInfo& block, Columns columns,

@@ -16,7 +16,10 @@ constexpr size_t kLeftOverRowsMax = 256;
 // A borrower becomes the lender if at least one in this many of its rows is an extra.
 constexpr size_t kRowsPerExtraMax = 64;
 
-bool is_one_run(Slice slice) { return all_equal(slice.of(slice.rows.type)); }
+// Only a copied block comes without types.
+bool is_one_run(Slice slice) {
+  return slice.rows.type.empty() || all_equal(slice.of(slice.rows.type));
+}
 
 }  // namespace
 
@@ -50,7 +53,7 @@ Borrowed Lenders::choose(Moments rows) {
   return saved_bytes > spent_bytes ? Borrowed::clock : Borrowed::nothing;
 }
 
-Loan Lenders::plan(Slice& slice) {
+Loan Lenders::plan(Slice& slice, bool may_end_sooner) {
   find_candidate(slice);
   borrowed_ = Borrowed::nothing;
   if (!candidate_) return {};
@@ -59,7 +62,8 @@ Loan Lenders::plan(Slice& slice) {
   size_t count =
       std::ranges::upper_bound(times_ns, candidate_->clock.times_ns.back()) - times_ns.begin();
   // Cheap times are not worth a further block.
-  if (rows.size() - count <= kLeftOverRowsMax || candidate_->time_bytes < count / 8)
+  if (!may_end_sooner || rows.size() - count <= kLeftOverRowsMax ||
+      candidate_->time_bytes < count / 8)
     count = rows.size();
   borrowed_ = choose(rows.part(0, count));
   if (borrowed_ == Borrowed::nothing) return {};

@@ -16,9 +16,9 @@ class Lenders {
  public:
   explicit Lenders(const TickTable& table) : table_(table) {}
 
-  // The slice holds the series' next rows. Moves its end back if the lender's clock ends sooner.
-  // The result is valid until the next call.
-  Loan plan(Slice& slice);
+  // The slice holds the series' next rows. If it `may_end_sooner`, that is where the lender's
+  // clock does. The result is valid until the next call.
+  Loan plan(Slice& slice, bool may_end_sooner);
   void note(Slice slice, const BlockInfo& block, std::string_view bytes);
 
  private:

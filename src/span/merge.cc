@@ -12,6 +12,10 @@
 namespace weir {
 namespace {
 
+// The writer leaves the last 10,000 rows for its next call, and those are then moved. With these
+// many that is seldom, and they still fit the processor's cache.
+constexpr size_t kGatheredRows = 20000;
+
 Result<SpanHeader> merged_header(std::span<const SpanPtr> inputs, SpanKind kind) {
   if (inputs.empty()) return invalid("there are no spans to merge");
   SpanHeader merged = inputs[0]->header();
@@ -38,9 +42,15 @@ void move_to_end(std::vector<T>& to, std::vector<T>& from) {
   std::ranges::move(from, std::back_inserter(to));
 }
 
+std::function<bool(SeriesId)> may_copy(const MergeOptions& options) {
+  if (!options.copies_blocks || options.left_out) return nullptr;
+  return [&options](SeriesId series) { return !options.expired || !options.expired(series); };
+}
+
 class Merger {
  public:
-  Merger(const MergeOptions& options, File* file) : options_(options), file_(file) {}
+  Merger(const MergeOptions& options, File* file)
+      : options_(options), file_(file), interleaver_(may_copy(options)) {}
 
   Result<SpanHeader> run(std::span<const SpanPtr> inputs) {
     WEIR_ASSIGN(SpanContents contents, merged_contents(inputs, options_.kind));
@@ -54,7 +64,8 @@ class Merger {
 
     WEIR_TRY(codec::as_corrupt(copy_rows(writer, expired)));
     const uint64_t expired_checksum = header.expired_checksum + expired.row_checksum();
-    if (writer.audit().row_checksum() + expired_checksum != header.row_checksum) {
+    if (!writer.has_copied() &&
+        writer.audit().row_checksum() + expired_checksum != header.row_checksum) {
       return corrupt("the rows of ({}, {}] fail their checksum", header.after.position,
                      header.last.position);
     }
@@ -90,18 +101,22 @@ class Merger {
   }
 
   Status copy_rows(codec::SpanWriter& writer, codec::RowAudit& expired) {
-    codec::ReusableBlocks* reusable = options_.left_out ? nullptr : &writer.reusable();
     Rows rows;
     for (bool more = true; more;) {
       WEIR_TRY(check_cancelled());
       const size_t waiting = rows.size();
-      WEIR_ASSIGN(more, interleaver_.append_round(rows, reusable));
+      WEIR_ASSIGN(more, interleaver_.append_round(rows));
       if (options_.expired) WEIR_TRY(remove_expired(rows, waiting, expired));
       if (options_.left_out) WEIR_TRY(remove_left_out(rows, waiting, expired));
+      if (const codec::CopiedBlock* copy = interleaver_.copy()) {
+        WEIR_TRY(writer.write_and_copy(rows, *copy));
+        clear_rows(rows);
+      }
+      if (more && rows.size() < kGatheredRows && rows.texts.empty()) continue;
       WEIR_ASSIGN(const size_t written, writer.write(rows, !more));
       codec::drop_front(rows, written);
     }
-    interleaver_ = {};
+    interleaver_ = codec::Interleaver(nullptr);
     return ok();
   }
 

@@ -27,6 +27,9 @@ struct MergeOptions {
   const std::atomic<bool>* cancelled = nullptr;
   // For the merger (annex.h). Those of the inputs are left out.
   const Annex* annex = nullptr;
+  // Lets large blocks pass without their values being decoded. The rows are then not
+  // compared with their checksum, so the caller must `verify` the merger.
+  bool copies_blocks = false;
 };
 
 // `inputs` are one or more spans of one lineage, each beginning where the one before ends

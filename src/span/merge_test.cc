@@ -1,5 +1,7 @@
 #include "span/merge.h"
 
+#include <set>
+
 #include "fake/disk.h"
 #include "span/layout.h"
 #include "span/test_spans.h"
@@ -62,9 +64,82 @@ TEST(Merge, LongSeriesKeepEveryRowWhetherOrNotTheirBlocksAreReused) {
       inputs.push_back(must(encode_span(sealed, rows)));
       append_rows(all, rows, 0, rows.size());
     }
-    const SpanPtr merged = must(merge_spans(inputs, {}));
+    for (const bool copies_blocks : {false, true}) {
+      const SpanPtr merged = must(merge_spans(inputs, {.copies_blocks = copies_blocks}));
+      EXPECT_EQ(verify(*merged), ok());
+      EXPECT_TRUE(same_rows(must(read_all_rows(merged)), stably_sorted(all)));
+    }
+  }
+}
+
+// Fields of one device borrow each other's clocks, and lie between slow series and texts.
+std::vector<SpanPtr> seals_of_a_backlog(std::mt19937_64& random, Rows& all) {
+  constexpr uint64_t kSeals = 20;
+  constexpr int64_t kSealNs = 100'000'000'000;
+  constexpr SeriesId kSeries = 8;
+  const int64_t jitter_ns = random() % 2 == 0 ? 1 : 1000;
+  std::vector<SpanPtr> seals;
+  for (uint64_t seal = 0; seal < kSeals; ++seal) {
+    Rows rows;
+    const int64_t count = std::array{5, 2048, 2500, 3000, 9000}[random() % 5];
+    for (int64_t line = 0; line < count; ++line) {
+      const int64_t time_ns = static_cast<int64_t>(seal) * kSealNs + line * (kSealNs / count) +
+                              static_cast<int64_t>(random() % jitter_ns);
+      const Position position = boundary(4 * seal + 1 + 4 * line / count).position;
+      for (const SeriesId id : {1, 2, 3, 6}) {
+        if (id == 3 && random() % 50 == 0) continue;
+        append_row(rows, id, time_ns, ValueType::integer, random() % 65536, position);
+      }
+      if (line % 500 == 0) append_row(rows, 0, time_ns, ValueType::integer, line, position);
+      if (line % 700 == 0) append_text_row(rows, 4, time_ns, fmt::to_string(line), position);
+      append_text_row(rows, 7, time_ns, fmt::to_string(random() % 5000), position);
+    }
+    if (random() % 3 == 0 && all.size() > 0) {
+      const size_t row = random() % 2 == 0 ? all.size() - 2 : random() % all.size();
+      append_row(rows, all.series[row], all.time_ns[row], ValueType::integer, 1,
+                 boundary(4 * seal + 4).position);
+    }
+    SpanContents sealed = contents(4 * seal, 4 * seal + 4, kSeries);
+    sealed.header.kind = SpanKind::sealed;
+    sealed.header.seals_before = seal;
+    sealed.header.seals_after = seal + 1;
+    sealed.names = contents(0, 1, kSeries).names;
+    seals.push_back(must(encode_span(sealed, rows)));
+    append_rows(all, rows, 0, rows.size());
+  }
+  return seals;
+}
+
+size_t blocks_with_values_of(const SpanPtr& merged, std::span<const SpanPtr> inputs) {
+  const auto for_each_block = [](const SpanPtr& span, const auto& visit) {
+    SpanReader reader(span);
+    while (const BlockInfo* block = must(reader.next_block())) {
+      visit(std::tuple(block->first_series, block->min_time_ns, block->row_count));
+    }
+  };
+  std::set<std::tuple<SeriesId, int64_t, uint32_t>> given;
+  for (const SpanPtr& input : inputs) for_each_block(input, [&](auto one) { given.insert(one); });
+  size_t count = 0;
+  for_each_block(merged, [&](auto one) { count += given.count(one); });
+  return count;
+}
+
+TEST(Merge, ABacklogsBlocksAreCopiedAndKeepEveryRowAndPosition) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    Rows all;
+    const std::vector<SpanPtr> seals = seals_of_a_backlog(random, all);
+    const SpanPtr merged = must(merge_spans(seals, {.copies_blocks = true}));
     EXPECT_EQ(verify(*merged), ok());
     EXPECT_TRUE(same_rows(must(read_all_rows(merged)), stably_sorted(all)));
+    EXPECT_GT(blocks_with_values_of(merged, seals), 30);
+
+    const auto is_even = [](SeriesId id) { return id % 2 == 0; };
+    const SpanPtr thinned = must(merge_spans(seals, {.expired = is_even, .copies_blocks = true}));
+    EXPECT_EQ(verify(*thinned), ok());
+    EXPECT_TRUE(same_rows(must(read_all_rows(thinned)),
+                          must(read_all_rows(must(merge_spans(seals, {.expired = is_even}))))));
   }
 }
 
@@ -84,7 +159,8 @@ TEST(Merge, ABlockThatLosesOneRowAndGainsAnotherIsCodedAgain) {
     const size_t row = std::ranges::find(some.time_ns, 4000) - some.time_ns.begin();
     return row < some.size() ? std::vector{row} : std::vector<size_t>();
   };
-  EXPECT_EQ(verify(*must(merge_spans(inputs, {.left_out = at_time_4000}))), ok());
+  EXPECT_EQ(verify(*must(merge_spans(inputs, {.left_out = at_time_4000, .copies_blocks = true}))),
+            ok());
 }
 
 TEST(Merge, JoinsNotesAndBoundariesAndNamesWhatItUses) {

@@ -1,9 +1,13 @@
 #include "span/quarters.h"
 
+#include <algorithm>
+#include <ranges>
+
 namespace weir::codec {
 namespace {
 
-int64_t quarter_of(const Rows& rows, size_t row) { return Duration(rows.time_ns[row]) / 15min; }
+int64_t quarter_of(int64_t time_ns) { return Duration(time_ns) / 15min; }
+int64_t quarter_of(const Rows& rows, size_t row) { return quarter_of(rows.time_ns[row]); }
 
 template <class T>
 bool bends(const std::vector<T>& column, size_t row) {
@@ -31,12 +35,20 @@ bool deserves_block(const Rows& rows, size_t first) {
 
 }  // namespace
 
+bool lie_in_one_quarter(int64_t one_ns, int64_t other_ns) {
+  return quarter_of(one_ns) == quarter_of(other_ns);
+}
+
 size_t end_at_quarter(const Rows& rows, size_t begin, size_t end) {
   if (quarter_of(rows, begin) == quarter_of(rows, end - 1)) return end;
   const bool first_deserves = deserves_block(rows, begin);
-  for (size_t row = begin + 1; row < end; ++row) {
-    if (quarter_of(rows, row) == quarter_of(rows, row - 1)) continue;
-    if (first_deserves || deserves_block(rows, row)) return row;
+  for (size_t row = begin; row < end;) {
+    const auto later = std::views::iota(row, end);
+    const int64_t quarter = quarter_of(rows, row);
+    row += std::ranges::partition_point(
+               later, [&](size_t one) { return quarter_of(rows, one) == quarter; }) -
+           later.begin();
+    if (row < end && (first_deserves || deserves_block(rows, row))) return row;
   }
   return end;
 }

@@ -13,4 +13,6 @@ inline constexpr size_t kQuarterRowsMin = 512;
 // quarter hour that deserves a block, or else at `end`. Looks up to kQuarterRowsMin rows further.
 size_t end_at_quarter(const Rows& rows, size_t begin, size_t end);
 
+bool lie_in_one_quarter(int64_t one_ns, int64_t other_ns);
+
 }  // namespace weir::codec

@@ -106,22 +106,28 @@ Result<const codec::TickTable*> SpanReader::tick_table() {
   return &*state_->table;
 }
 
-Status SpanReader::decode_columns(const BlockInfo& block, Columns columns, Rows& rows) {
+Result<std::string_view> SpanReader::decode_columns(const BlockInfo& block, Columns columns,
+                                                    Rows& rows) {
   const codec::TickTable* table = nullptr;
   if (columns.positions) {
     WEIR_ASSIGN(table, tick_table());
   }
   WEIR_ASSIGN(const std::string_view bytes,
               codec::read_extent(span(), codec::extent_of(block), state_->buffer));
-  return codec::decode_block(bytes, block, columns, table, state_->timing, rows);
+  WEIR_TRY(codec::decode_block(bytes, block, columns, table, state_->timing, rows));
+  return bytes;
 }
 
 Status SpanReader::decode_with_ticks(const BlockInfo& block, Rows& rows) {
-  return decode_columns(block, {}, rows);
+  return decode_columns(block, {}, rows).status();
+}
+
+Result<std::string_view> SpanReader::decode_timing(const BlockInfo& block, Rows& rows) {
+  return decode_columns(block, {.values = false}, rows);
 }
 
 Status SpanReader::decode(const BlockInfo& block, Columns columns, Rows& rows) {
-  const auto decode_block = [&] { return decode_columns(block, columns, rows); };
+  const auto decode_block = [&] { return decode_columns(block, columns, rows).status(); };
   SeriesCache* cache = ShortReads::cache();
   WEIR_TRY(cache != nullptr ? cache->decode(span(), block, columns, rows, decode_block)
                             : decode_block());

@@ -51,10 +51,12 @@ class SpanReader {
 
   // For the rest of this module: all columns, with tick numbers for positions (see block.h).
   Status decode_with_ticks(const BlockInfo& block, Rows& rows);
+  // The same without the values. Gives the block's bytes, which are valid until the next call.
+  Result<std::string_view> decode_timing(const BlockInfo& block, Rows& rows);
   Result<const codec::TickTable*> tick_table();
 
  private:
-  Status decode_columns(const BlockInfo& block, Columns columns, Rows& rows);
+  Result<std::string_view> decode_columns(const BlockInfo& block, Columns columns, Rows& rows);
 
   struct State;
   std::unique_ptr<State> state_;

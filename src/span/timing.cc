@@ -208,6 +208,12 @@ bool BlockParts::split(std::string_view bytes) {
   return in.ok();
 }
 
+void BlockParts::join(std::string& out) const {
+  ByteWriter writer(out);
+  for (const std::string_view part : {runs, times, values, ticks}) writer.sized(part);
+  writer.raw(sharing);
+}
+
 void encode_timing(Runs runs, int64_t least_ns, Moments rows, const TickTable& table,
                    const Loan& loan, TimingColumns& out) {
   thread_local SharingStreams<NumberWriter> thread_streams;

@@ -25,6 +25,7 @@ struct BlockParts {
   std::string_view sharing;  // the rest; empty if nothing is shared
 
   bool split(std::string_view bytes);
+  void join(std::string& out) const;
 };
 
 // What a reader needs of a lender's entry in the index.

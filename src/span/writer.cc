@@ -67,7 +67,7 @@ Result<size_t> SpanWriter::write(const Rows& rows, bool last) {
     // Long strings cannot wait for the lookahead to fill.
     if (begin + lookahead >= rows.size() && end == uncut_end) break;
     Slice slice{rows, begin, end};
-    WEIR_TRY(own ? write_own_block(slice, end == uncut_end) : write_block(slice, {}).status());
+    WEIR_TRY(own ? write_own_block(slice) : write_block(slice, {}).status());
     begin = slice.end;
   }
   return begin;
@@ -76,7 +76,8 @@ Result<size_t> SpanWriter::write(const Rows& rows, bool last) {
 // A block holds part of one long series, or else as many whole short ones as fit.
 bool SpanWriter::has_own_blocks(const Rows& rows, size_t begin) const {
   const auto& used = audit_.used_series();
-  return is_long(rows, begin) || (!used.empty() && used.back() == rows.series[begin]);
+  return is_long(rows, begin) || rows.series[begin] == copied_series_ ||
+         (!used.empty() && used.back() == rows.series[begin]);
 }
 
 size_t SpanWriter::own_block_end(const Rows& rows, size_t begin) const {
@@ -89,7 +90,10 @@ size_t SpanWriter::own_block_end(const Rows& rows, size_t begin) const {
 
 size_t SpanWriter::shared_block_end(const Rows& rows, size_t begin) const {
   const SeriesId* series = rows.series.data();
-  const size_t limit = std::min(rows.size(), begin + block_rows_);
+  size_t limit = std::min(rows.size(), begin + block_rows_);
+  if (rows.series.back() == copied_series_) {
+    limit = std::lower_bound(series + begin, series + limit, rows.series.back()) - series;
+  }
   size_t end = begin + 1;
   while (end < limit && !is_long(rows, end)) {
     // No long series begins before the one that holds the last row just tested.
@@ -106,34 +110,46 @@ size_t SpanWriter::shared_block_end(const Rows& rows, size_t begin) const {
 }
 
 // May shorten the slice.
-Status SpanWriter::write_own_block(Slice& slice, bool may_reuse) {
-  Borrowings borrowings;
-  if (may_reuse) borrowings.same_values = reusable_.take(slice, continues_time_);
-  const size_t end = slice.end;
-  borrowings.loan = lenders_.plan(slice);
-  if (slice.end != end) borrowings.same_values.clear();
-  WEIR_ASSIGN(const BlockInfo block, write_block(slice, borrowings));
+Status SpanWriter::write_own_block(Slice& slice) {
+  const Loan loan = lenders_.plan(slice, true);
+  WEIR_ASSIGN(const BlockInfo block, write_block(slice, loan));
   lenders_.note(slice, block, block_bytes_);
   return ok();
 }
 
-Result<BlockInfo> SpanWriter::write_block(Slice slice, const Borrowings& borrowings) {
+Result<BlockInfo> SpanWriter::write_block(Slice slice, const Loan& loan) {
   WEIR_TRY(audit_.add(slice));
   block_bytes_.clear();
-  BlockInfo block = encode_block(slice, layout_.header.kind, table_, borrowings, block_bytes_);
-  const Extent extent = append(block_bytes_);
-
+  BlockInfo block = encode_block(slice, layout_.header.kind, table_, loan, block_bytes_);
   const Rows& rows = slice.rows;
   block.continues_time = slice.end < rows.size() && rows.series[slice.end] == block.last_series &&
                          rows.time_ns[slice.end] == rows.time_ns[slice.end - 1];
+  WEIR_TRY(append_block(block));
+  return block;
+}
+
+Status SpanWriter::write_and_copy(const Rows& rows, const CopiedBlock& copy) {
+  copied_series_ = copy.info.first_series;
+  WEIR_TRY(write(rows, true).status());
+  WEIR_TRY(audit_.add_unhashed(copy.rows));
+  Slice slice{copy.rows, 0, copy.rows.size()};
+  block_bytes_.clear();
+  encode_copy(copy, table_, lenders_.plan(slice, false), block_bytes_);
+  BlockInfo block = copy.info;
+  WEIR_TRY(append_block(block));
+  lenders_.note(slice, block, block_bytes_);
+  return ok();
+}
+
+// Appends `block_bytes_`, and fills in where they lie.
+Status SpanWriter::append_block(BlockInfo& block) {
+  const Extent extent = append(block_bytes_);
   block.offset = extent.offset;
   block.size = static_cast<uint32_t>(extent.size);
   block.checksum = extent.checksum;
-  continues_time_ = block.continues_time;
   page_.push_back(block);
   if (page_.size() == kPageBlocksMax) write_page();
-  if (pending_.size() >= kDrainBytes) WEIR_TRY(drain());
-  return block;
+  return pending_.size() >= kDrainBytes ? drain() : ok();
 }
 
 void SpanWriter::write_page() {
@@ -187,7 +203,7 @@ Result<SpanHeader> SpanWriter::finish(const Sections& sections, uint64_t expired
   WEIR_TRY(audit_sections(header, sections.notes, named, audit_.used_series()));
   if (!page_.empty()) write_page();
   header.row_count = audit_.row_count();
-  header.row_checksum = audit_.row_checksum() + expired_checksum;
+  if (!has_copied()) header.row_checksum = audit_.row_checksum() + expired_checksum;
   header.expired_checksum = expired_checksum;
   header.deletion_count = sections.notes.deletions.size();
   header.audit_count = sections.notes.audit.size();

@@ -1,9 +1,10 @@
 // Writes a span front to back: cuts sorted rows into blocks, and indexes them.
 #pragma once
 
+#include <optional>
+
 #include "span/audit.h"
 #include "span/lenders.h"
-#include "span/reuse.h"
 
 namespace weir::codec {
 
@@ -17,8 +18,12 @@ class SpanWriter {
   // the bytes do not depend on how the rows were batched, unless their strings run to megabytes.
   Result<size_t> write(const Rows& rows, bool last);
 
+  // Writes all of `rows`, and then the block. The span's row checksum is then taken on trust from
+  // the header that it was given.
+  Status write_and_copy(const Rows& rows, const CopiedBlock& copy);
+  bool has_copied() const { return copied_series_.has_value(); }
+
   const RowAudit& audit() const { return audit_; }
-  ReusableBlocks& reusable() { return reusable_; }
 
   // `expired_checksum` is that of the range's rows that were left out.
   Result<SpanHeader> finish(const Sections& sections, uint64_t expired_checksum);
@@ -29,8 +34,9 @@ class SpanWriter {
   bool has_own_blocks(const Rows& rows, size_t begin) const;
   size_t own_block_end(const Rows& rows, size_t begin) const;
   size_t shared_block_end(const Rows& rows, size_t begin) const;
-  Status write_own_block(Slice& slice, bool may_reuse);
-  Result<BlockInfo> write_block(Slice slice, const Borrowings& borrowings);
+  Status write_own_block(Slice& slice);
+  Result<BlockInfo> write_block(Slice slice, const Loan& loan);
+  Status append_block(BlockInfo& block);
   void write_page();
   Extent append(std::string_view bytes);
   Status append_notes_and_annex(const Sections& sections);
@@ -42,8 +48,7 @@ class SpanWriter {
   size_t block_rows_;
   RowAudit audit_;
   Lenders lenders_{table_};
-  ReusableBlocks reusable_;
-  bool continues_time_ = false;  // of the last block
+  std::optional<SeriesId> copied_series_;  // the latest
   std::vector<BlockInfo> page_;
   std::string block_bytes_;
   std::string pending_;  // not yet in the file

@@ -21,6 +21,8 @@ Result<uint64_t> write_and_check(const Draft& draft, std::span<const SpanPtr> in
   if (checked.ok()) return (*written)->fingerprint();
   // A disk that cannot be read proves nothing about the file.
   if (absl::IsInternal(checked)) return checked;
+  // The blocks that were copied may have been wrong already.
+  for (const SpanPtr& input : inputs) WEIR_TRY(verify(*input));
   return refused("the merged file of positions {} to {} is wrong: {}", header.after.position + 1,
                  header.last.position, message_of(checked));
 }
@@ -66,6 +68,7 @@ Result<Stored> MergeJob::perform(SegmentFolder& folder, const Catalog& catalog,
 Result<MergedDraft> MergeJob::make_draft(SegmentFolder& folder, const Catalog& catalog,
                                          const IdMap& ids) const {
   MergeOptions options = options_of(*this, folder, catalog, ids);
+  options.copies_blocks = true;
   Annex annex;
   Draft scratch;
   const absl::Cleanup tidy = [&] {
