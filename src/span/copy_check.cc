@@ -114,10 +114,10 @@ Status check_names(const Span& copy, absl::FunctionRef<bool(const NamedSeries&)>
   return all_known ? ok() : refused("its names differ");
 }
 
-Status check_copied_seal(const Span& copy, std::span<const SpanPtr> parts) {
+Status check_copied_seal(const Span& copy, std::span<const SpanPtr> parts, bool is_proofread) {
   WEIR_ASSIGN(const SpanContents own, merged_contents(parts, SpanKind::sealed));
   WEIR_TRY(check_place(copy.header(), own.header));
-  WEIR_TRY(verify(copy));
+  WEIR_TRY(is_proofread ? verify_bytes(copy) : verify(copy));
   return check_against(copy, own);
 }
 

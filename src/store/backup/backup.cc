@@ -7,11 +7,13 @@
 #include "store/backup/files.h"
 #include "store/backup/pool_copy.h"
 #include "store/backup/present.h"
+#include "store/backup/rollup_copy.h"
 #include "store/backup/store_copy.h"
 #include "store/cold/cold_file.h"
 #include "store/lineage/history.h"
 #include "store/lineage/inserted_breaks.h"
 #include "store/upkeep/retention_control.h"
+#include "store/upkeep/rollup_keeper.h"
 
 namespace weir {
 
@@ -346,7 +348,8 @@ struct Backup::State {
       WEIR_TRY(fs->remove(path));
       WEIR_TRY(fs->sync_folder(folder_of(path)));
     }
-    return write_pool_and_extent();
+    WEIR_TRY(write_pool_and_extent());
+    return copy_rollups(rollups, *fs, folder, forget_through.has_value(), report);
   }
 
   // A file leaves the extent before it leaves the pool.
@@ -366,6 +369,7 @@ struct Backup::State {
   EraPosition extent;
   std::vector<LineageBreak> breaks;
   std::vector<EraCopy> eras;
+  std::vector<RollupPtr> rollups;
   std::shared_ptr<const PoolFolder> pool;
   std::vector<PoolName> left_out;
   std::shared_ptr<ColdStore> cold;
@@ -399,6 +403,7 @@ Backup::Backup(OfficeStore& store, std::vector<PoolName> left_out)
   const size_t working = store.history().working_era();
   state_->thinned_by = store.retention_control().settings_so_far();
   state_->expired_through = store.retention_control().expired_through();
+  state_->rollups = store.history().context().rollups->whole_rollups();
   state_->pool = store.history().context().pool;
   state_->cold = store.history().context().options.cold;
   state_->left_out = std::move(left_out);

@@ -7,6 +7,7 @@
 #include "store/disk/ledger.h"
 #include "store/lineage/history.h"
 #include "store/pool/pool_folder.h"
+#include "store/rollup/rollup_folder.h"
 #include "store/upkeep/retention_file.h"
 
 namespace weir {
@@ -15,13 +16,14 @@ using namespace storage;
 
 namespace {
 
-// Relative to a store's folder, which has a pool and eras, and in each era a journal.
+// Relative to a store's folder, which has a pool, rollups and eras, and in each era a journal.
 Result<std::vector<std::string>> list_store(FileSystem& fs, const std::string& folder,
                                             const std::string& within = "") {
   WEIR_ASSIGN(const std::vector<std::string> names, fs.list(folder));
   std::vector<std::string> paths;
   for (const std::string& name : names) {
-    if (name.starts_with("era-") || name == "journal" || name == PoolFolder::kName) {
+    if (name.starts_with("era-") || name == "journal" || name == PoolFolder::kName ||
+        name == RollupFolder::kName) {
       WEIR_ASSIGN(const auto inside, list_store(fs, fmt::format("{}/{}", folder, name),
                                                 fmt::format("{}{}/", within, name)));
       paths.insert(paths.end(), inside.begin(), inside.end());
@@ -90,7 +92,8 @@ Result<BackupOutline> outline_backup(FileSystem& fs, const std::string& backup) 
   WEIR_ASSIGN(const std::vector<std::string> paths, list_store(fs, outline.folder));
   outline.has_spans =
       std::ranges::any_of(paths, [](const auto& path) { return path.starts_with("era-"); });
-  const std::optional<Extent> extent = read_extent(fs, outline.folder).value_or(std::nullopt);
+  const std::optional<storage::Extent> extent =
+      read_extent(fs, outline.folder).value_or(std::nullopt);
   outline.was_completed = extent.has_value();
   outline.lists_its_pool = extent && extent->pool;
   WEIR_ASSIGN(outline.breaks, read_breaks(fs, outline.folder));
@@ -136,7 +139,7 @@ Result<BackupReport> restore_backup(FileSystem& fs, const std::string& backup,
     Status restored = restore_file(fs, from, to, report);
     if (!restored.ok()) {
       if (!is_unreadable(fs, from, last_was_unreadable)) return restored;
-      report.damaged.push_back(from);
+      if (!path.starts_with(RollupFolder::kName)) report.damaged.push_back(from);
       WEIR_TRY(fs.remove(to + std::string(kTemporarySuffix)));
     }
     last_was_unreadable = !restored.ok();

@@ -6,6 +6,7 @@
 #include "store/cold/cold_file.h"
 #include "store/lineage/history.h"
 #include "store/pool/pool_folder.h"
+#include "store/rollup/rollup_folder.h"
 #include "store/upkeep/retention_file.h"
 
 namespace weir {
@@ -31,7 +32,9 @@ class Verifier {
       const bool is_checked_below = name.starts_with("era-") || name == kExtentFileName ||
                                     name == kBreaksFileName || name == retention_file::kName ||
                                     name == PoolFolder::kName;
-      if (is_checked_below || name.ends_with(kTemporarySuffix)) continue;
+      // A rollup that is damaged is made again.
+      if (is_checked_below || name == RollupFolder::kName || name.ends_with(kTemporarySuffix))
+        continue;
       const std::string path = fmt::format("{}/{}", backup_, name);
       sound(read_file(fs_, path), path);
     }

@@ -17,6 +17,7 @@ struct Draft {
   std::shared_ptr<File> file;
   uint64_t thinned = 0;  // for its SpanFileName
   bool is_synced = false;
+  bool is_proofread = false;  // as in SpanFile
 };
 
 struct LostFile {

@@ -51,6 +51,8 @@ class SpanFile final : public File {
 
   // Whether the manifest has it.
   mutable std::atomic<bool> is_listed = false;
+  // Whether its rows are known to have been decoded on two nodes (span/copy_check.h).
+  mutable std::atomic<bool> is_proofread = false;
 
  private:
   Result<std::shared_ptr<File>> opened() const;

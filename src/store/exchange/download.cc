@@ -97,7 +97,7 @@ bool Download::begin_item() {
       item, Lane(is_small_stub(item) ? fmt::format("pull-stubs{}", listed_.size() % kStubLanes)
                                      : "pull-" + route_.source,
                  Priority::bulk)));
-  if (item.kind != Item::Kind::file) {
+  if (item.kind != Item::Kind::file && item.kind != Item::Kind::rollup) {
     fetch(begun, begun.memory = std::make_shared<FileInMemory>());
     return true;
   }

@@ -2,12 +2,12 @@
 
 #include <set>
 
-#include "base/hash.h"
 #include "base/log.h"
 #include "base/tagged.h"
 #include "compat/store/old_chunks.h"
 #include "store/exchange/exchange_pull.h"
 #include "store/exchange/exchange_server.h"
+#include "store/exchange/shared_work.h"
 
 namespace weir {
 
@@ -31,7 +31,13 @@ struct SpanExchange::State {
     std::set<NodeName> unsurveyed;
     // Apart from `pull`, so that a large file delays no gap.
     std::unique_ptr<exchange::Pull> compacted_pull;
+    std::unique_ptr<exchange::Pull> rollup_pull;
+    std::optional<exchange::SharedWork> compaction;
+    std::optional<exchange::SharedWork> rollups;
 
+    std::array<exchange::Pull*, 3> pulls() const {
+      return {pull.get(), compacted_pull.get(), rollup_pull.get()};
+    }
     bool pulling() const { return pull && !repairing; }
   };
 
@@ -65,6 +71,7 @@ struct SpanExchange::State {
     if (found == attached.end()) return;
     const Attached& chain = found->second;
     if (chain.compacted_pull) chain.compacted_pull->receive(from, reply);
+    if (chain.rollup_pull) chain.rollup_pull->receive(from, reply);
     if (chain.pull) chain.pull->receive(from, std::move(reply));
   }
 
@@ -85,23 +92,29 @@ struct SpanExchange::State {
     pull->start();
   }
 
-  // Every replica picks the same node, and the chains spread over the nodes.
-  void choose_compactor(Attached& chain) {
+  void share_work(Attached& chain) {
     StoreContext& context = chain.store->history().context();
-    const NodeName& self = environment.transport.self();
-    std::set<NodeName> nodes(chain.peers.begin(), chain.peers.end());
-    nodes.insert(self);
-    const NodeName& compactor = *std::ranges::min_element(
-        nodes, {}, [&](const NodeName& node) { return checksum(context.options.source + node); });
-    context.copy_compacted = nullptr;
-    if (compactor == self || !context.options.share_compaction) return;
-    context.copy_compacted = lifetime.guard([this, &chain, compactor](size_t era, Range range,
-                                                                      Callback<Status> done) {
-      start(
-          chain.compacted_pull, chain,
-          {.peer = compactor, .compacted = range, .era = era, .urgency = transfer::Urgency::spare},
-          std::move(done));
+    if (!context.options.compact || !context.options.share_compaction) return;
+    if (!chain.compaction) {
+      const auto starting = [this, &chain](std::unique_ptr<exchange::Pull>& pull) {
+        return std::bind_front(&State::start, this, std::ref(pull), std::ref(chain));
+      };
+      chain.compaction.emplace(context, starting(chain.compacted_pull));
+      chain.rollups.emplace(context, starting(chain.rollup_pull));
+    }
+    chain.compaction->line_up(environment.transport.self(), chain.peers);
+    chain.rollups->line_up(environment.transport.self(), chain.peers);
+    context.is_first_in_line = chain.compaction->is_first();
+    context.copy_compacted = lifetime.guard([&chain](size_t era, Range range,
+                                                     Callback<Status> done) {
+      chain.compaction->copy({.compacted = range, .era = era, .urgency = transfer::Urgency::spare},
+                             true, std::move(done));
     });
+    context.copy_rollups = lifetime.guard(
+        [&chain](std::vector<std::string> names, bool would_make, Callback<Status> done) {
+          names.resize(std::min(names.size(), exchange::kItemsMax));
+          chain.rollups->copy({.rollups = std::move(names)}, would_make, std::move(done));
+        });
   }
 
   void pull(const std::string& source, exchange::Pull::Goal goal, Callback<Status> done) {
@@ -188,15 +201,18 @@ void SpanExchange::attach(Store& store, std::vector<NodeName> peers) {
   }
   std::erase_if(chain.unsurveyed,
                 [&](const NodeName& peer) { return std::ranges::count(chain.peers, peer) == 0; });
-  state_->choose_compactor(chain);
+  state_->share_work(chain);
 }
 
 void SpanExchange::detach(const std::string& source) {
   const auto found = state_->attached.find(source);
   if (found == state_->attached.end()) return;
   const State::Attached& chain = found->second;
-  chain.store->history().context().copy_compacted = nullptr;
-  for (exchange::Pull* pull : {chain.pull.get(), chain.compacted_pull.get()}) {
+  StoreContext& context = chain.store->history().context();
+  context.copy_compacted = nullptr;
+  context.copy_rollups = nullptr;
+  context.is_first_in_line = true;
+  for (exchange::Pull* pull : chain.pulls()) {
     if (pull) pull->finish(unavailable("{} has left this node", source));
   }
   state_->attached.erase(found);

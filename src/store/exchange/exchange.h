@@ -18,7 +18,7 @@ class SpanExchange {
   ~SpanExchange();
 
   // Serves `store` to any peer, and repairs its damaged files from `peers` unasked. If the store
-  // compacts, one of them all does so, and the others copy its files. Call it again
+  // compacts, they share that work, and the making of rollups (shared_work.h). Call it again
   // when the peers change. The store must stay until it is detached, or this object is gone.
   void attach(Store& store, std::vector<NodeName> peers);
   // A pull in progress ends with `unavailable`.

@@ -30,7 +30,7 @@ struct Need {
 
 // Something that is fetched by the transfer.
 struct Item {
-  enum class Kind : uint8_t { file, live_span, ledger };
+  enum class Kind : uint8_t { file, live_span, ledger, rollup };
 
   Kind kind = Kind::file;
   Range range;          // of a ledger, up to its floor
@@ -40,6 +40,8 @@ struct Item {
   bool is_stub = false;
   // Of a file that is no stub. Any peer's file with this one will do, whatever its serial.
   uint64_t fingerprint = 0;
+  bool is_proofread = false;  // as in SpanFile
+  std::string name;           // of a rollup
 
   bool operator==(const Item&) const = default;
 };
@@ -60,6 +62,7 @@ struct Next {
   Position applied;
   std::vector<Need> needs;  // in order
   bool surveys = false;     // if nothing meets them, a listing of no items says what is thinned
+  std::vector<std::string> rollups;  // in place of `needs`: up to kItemsMax names
 };
 
 // Only to or from release 0.4.1 (compat/store/old_chunks.h).
@@ -71,6 +74,7 @@ struct ChunkOf {
 // Says that a file failed verification.
 struct Suspect {
   Range range;
+  std::string rollup;  // its name, if it is one
 };
 
 struct Request {

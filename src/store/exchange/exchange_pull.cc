@@ -5,6 +5,7 @@
 #include "base/tagged.h"
 #include "store/exchange/thinning.h"
 #include "store/lineage/inserted_breaks.h"
+#include "store/upkeep/rollup_keeper.h"
 
 namespace weir::storage::exchange {
 namespace {
@@ -23,6 +24,7 @@ Pull::Pull(Environment environment, History& history, Ways ways, Goal goal, Call
 
 std::vector<Need> Pull::needs() const {
   if (goal_.compacted) return {{*goal_.compacted, true}};
+  if (!goal_.rollups.empty()) return {};
   const Era& era = ingester().era();
   std::vector<Need> needs;
   for (const Range range : era.damage()) needs.push_back({range, true});
@@ -62,11 +64,12 @@ void Pull::ask_next() {
   const Era& era = ingester().era();
   // Nothing may move a plant's store ahead of its log unasked.
   const bool takes_ledger =
-      !goal_.repair_only && !goal_.copies_seals && !goal_.compacted && !era.complete();
+      !goal_.repair_only && !goal_.copies_seals && !goal_.is_shared_work() && !era.complete();
   Next next{.breaks = history_.breaks().size(),
             .applied = takes_ledger ? era.applied().position() : Position{UINT64_MAX},
             .needs = needs(),
-            .surveys = goal_.surveys};
+            .surveys = goal_.surveys,
+            .rollups = goal_.rollups};
   awaited_id_ = environment_.runtime.random();
   Request request{history_.context().options.source, *awaited_id_, era_, std::move(next)};
   std::ranges::transform(history_.breaks(), std::back_inserter(request.break_ids), id_of);
@@ -107,7 +110,7 @@ Callback<Status> Pull::then_next() {
 }
 
 void Pull::take(Nothing /*nothing*/) {
-  if (goal_.compacted) return finish(not_found("{} has no such file", goal_.peer));
+  if (goal_.is_shared_work()) return finish(not_found("{} has no such file", goal_.peer));
   if (era_ + 1 < history_.ingesters().size()) {
     ++era_;
     passed_ = {};
@@ -178,12 +181,16 @@ void Pull::take(Listing listing) {
   download_ = std::make_unique<Download>(
       environment_.runtime, ways_.port.fetcher(),
       Download::Route{holders(), source, era_, ingester().folder(),
-                      (goal_.compacted ? "compacted " : "copy ") + source, goal_.urgency},
+                      (goal_.compacted         ? "compacted "
+                       : goal_.rollups.empty() ? "copy "
+                                               : "rollups ") +
+                          source,
+                      goal_.urgency},
       std::move(listing.items),
       Download::Listener{std::bind_front(&Pull::wants, this), std::bind_front(&Pull::install, this),
                          [this](const Status& status) {
                            download_.reset();
-                           status.ok() && !goal_.compacted ? ask_next() : finish(status);
+                           status.ok() && !goal_.is_shared_work() ? ask_next() : finish(status);
                          }});
   download_->start();
 }
@@ -236,6 +243,7 @@ void Pull::remove_outdated() {
 
 // The diode may have brought it since it was listed.
 bool Pull::wants(const Item& item) const {
+  if (item.kind == Item::Kind::rollup) return std::ranges::count(goal_.rollups, item.name) > 0;
   return item.kind == Item::Kind::ledger || std::ranges::any_of(needs(), [&](const Need& need) {
            return need.range.overlaps(item.range);
          });
@@ -245,16 +253,16 @@ void Pull::install(const Item& item, Fetched fetched, Callback<Status> done) {
   if (item.kind == Item::Kind::ledger) {
     return ingester().adopt_ledger(std::move(fetched.bytes), std::move(done));
   }
+  if (item.kind == Item::Kind::rollup) {
+    return install_rollup(item, *std::move(fetched.draft), std::move(done));
+  }
   passed_ = item.range.last;
   history_.context().copied_at = environment_.runtime.now();
   history_.context().copied.note(environment_.runtime.now(), item.size_bytes);
-  SpanIngester::Done judged = lifetime_.guard(
-      [this, range = item.range, done = std::move(done)](const Result<Verdict>& verdict) mutable {
-        if (absl::IsDataLoss(verdict.status())) {
-          const Request request{history_.context().options.source, 0, era_, Suspect{range}};
-          for (const transfer::Holder& holder : holders())
-            environment_.transport.send(holder.name, kRequestChannel, tagged::encode(request));
-        }
+  SpanIngester::Done judged =
+      lifetime_.guard([this, item, done = std::move(done)](const Result<Verdict>& verdict) mutable {
+        if (absl::IsDataLoss(verdict.status())) report_damage(item);
+        const Range range = item.range;
         const Era& era = ingester().era();
         lacked_room_ |= verdict.ok() && *verdict == Verdict::discard && range.after > era.reach() &&
                         era.wants(range, SpanKind::sealed);
@@ -264,12 +272,28 @@ void Pull::install(const Item& item, Fetched fetched, Callback<Status> done) {
   if (!fetched.draft) {
     ingester().offer(share(std::move(fetched.bytes)), peer_applied_, std::move(judged));
   } else if (goal_.compacted) {
+    fetched.draft->is_proofread = item.is_proofread;
     ingester().offer_compacted(*std::move(fetched.draft), item.range, std::move(judged));
   } else if (goal_.copies_seals) {
     ingester().offer_seal(*std::move(fetched.draft), item.range, std::move(judged));
   } else {
     ingester().offer(*std::move(fetched.draft), peer_applied_, std::move(judged), item.range);
   }
+}
+
+void Pull::install_rollup(const Item& item, Draft draft, Callback<Status> done) {
+  history_.context().rollups->take(
+      item.name, std::move(draft),
+      lifetime_.guard([this, item, done = std::move(done)](const Status& taken) mutable {
+        if (absl::IsDataLoss(taken)) report_damage(item);
+        done(taken);
+      }));
+}
+
+void Pull::report_damage(const Item& item) {
+  const Request request{history_.context().options.source, 0, era_, Suspect{item.range, item.name}};
+  for (const transfer::Holder& holder : holders())
+    environment_.transport.send(holder.name, kRequestChannel, tagged::encode(request));
 }
 
 Status Pull::status_of(const Result<Verdict>& verdict, Position last) const {

@@ -17,10 +17,15 @@ class Pull {
     bool copies_seals = false;  // of the live spans up to `through`
     // If set, only the peer's file of just this range is taken, in place of the files there.
     std::optional<Range> compacted;
+    // If any, only the peer's rollups of these names are taken.
+    std::vector<std::string> rollups;
     size_t era = 0;                 // to begin with
     bool surveys = false;           // also takes the files that the peer has thinned more
     std::vector<NodeName> helpers;  // are asked for the same files too
     transfer::Urgency urgency{};
+
+    // Such a pull ends after one listing, or with `not_found`.
+    bool is_shared_work() const { return compacted || !rollups.empty(); }
   };
   // Both must outlive the pull.
   struct Ways {
@@ -57,6 +62,8 @@ class Pull {
   std::vector<transfer::Holder> holders() const;
   bool wants(const Item& item) const;
   void install(const Item& item, Fetched fetched, Callback<Status> done);
+  void install_rollup(const Item& item, Draft draft, Callback<Status> done);
+  void report_damage(const Item& item);
   // `refused` only if the two have applied different histories.
   Status status_of(const Result<Verdict>& verdict, Position last) const;
 

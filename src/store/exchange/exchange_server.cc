@@ -4,6 +4,7 @@
 #include "base/tagged.h"
 #include "store/exchange/thinning.h"
 #include "store/lineage/inserted_breaks.h"
+#include "store/upkeep/rollup_keeper.h"
 
 namespace weir::storage::exchange {
 namespace {
@@ -20,17 +21,37 @@ Item item_of(const Stored& stored) {
           stored.local_bytes(),
           stored.file ? stored.file->name().thinned : 0,
           stored.cold != nullptr,
-          stored.file && !stored.cold ? stored.span->fingerprint() : 0};
+          stored.file && !stored.cold ? stored.span->fingerprint() : 0,
+          stored.file && stored.file->is_proofread};
 }
 
 bool is_named_by(const Item& asked, const Era::Entry& entry) {
   Item own = item_of(entry.stored);
+  own.is_proofread = asked.is_proofread;
   if (asked.fingerprint == 0) {
     own.fingerprint = 0;
     return own == asked;
   }
   own.serial = asked.serial;
   return own == asked && !entry.damaged;
+}
+
+Item item_of(const RollupFile& file) {
+  const RollupName& name = file.rollup->name();
+  return {.kind = Item::Kind::rollup,
+          .range = name.range,
+          .serial = checksum(file.path),
+          .size_bytes = file.local_bytes,
+          .name = name.text()};
+}
+
+Answer rollups_among(const RollupKeeper& keeper, const std::vector<std::string>& names) {
+  Listing listing;
+  for (const std::string& name : names) {
+    if (const RollupFile* file = keeper.whole_file(name)) listing.items.push_back(item_of(*file));
+  }
+  if (listing.items.empty()) return Nothing{};
+  return listing;
 }
 
 // The first run of small live spans, or else of anything larger, that meets the needs.
@@ -117,8 +138,9 @@ void Server::serve(const NodeName& from, const Request& request) {
   }
   if (request.era >= history_.ingesters().size()) return reply(from, request, Nothing{});
   if (next) return reply(from, request, answer_next(request.era, *next));
-  const Stored* stored =
-      stored_at(history_.ingesters()[request.era]->era(), std::get<Suspect>(request.body).range);
+  const auto& suspect = std::get<Suspect>(request.body);
+  if (!suspect.rollup.empty()) return history_.context().rollups->suspect(suspect.rollup);
+  const Stored* stored = stored_at(history_.ingesters()[request.era]->era(), suspect.range);
   if (stored && stored->file) stored->file->suspect();
 }
 
@@ -129,6 +151,7 @@ void Server::sweep() {
 }
 
 Answer Server::answer_next(size_t era, const Next& next) {
+  if (!next.rollups.empty()) return rollups_among(*history_.context().rollups, next.rollups);
   const Era& spans = history_.ingesters()[era]->era();
   if (spans.floor().position() <= next.applied) {
     Answer answer = first_for(spans, next.needs);
@@ -181,6 +204,14 @@ Server::Reader Server::reader_of(size_t era, const Item& item) {
     if (ledger == ledgers_.end() || ledger->second.item != item) return nullptr;
     ledger->second.asked_at = environment_.runtime.now();
     return reader_of_bytes(ledger->second.bytes);
+  }
+  if (item.kind == Item::Kind::rollup) {
+    const RollupFile* file = history_.context().rollups->whole_file(item.name);
+    if (file == nullptr || item_of(*file) != item) return nullptr;
+    return [rollup = file->rollup](uint64_t offset, char* out, size_t size) {
+      const Status read = rollup->file().read_into(offset, out, size);
+      return read.ok() ? read : rollup->blame(read);
+    };
   }
   const Era::Entries& entries = history_.ingesters()[era]->era().entries();
   const auto found = entries.find(item.range.last);

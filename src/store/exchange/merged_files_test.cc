@@ -79,9 +79,7 @@ class SharedCompactionTest : public ExchangeTest {
     }
   }
 
-  static bool copies(const Node& node) {
-    return static_cast<bool>(node.store->history().context().copy_compacted);
-  }
+  static bool copies(const Node& node) { return !node.store->history().context().is_first_in_line; }
   Node& compactor() { return copies(a) ? b : a; }
   Node& copier() { return copies(a) ? a : b; }
 

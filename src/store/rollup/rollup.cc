@@ -95,6 +95,30 @@ Result<std::string> Rollup::index_with(const RollupTrailer& trailer) const {
   return bytes;
 }
 
+Status Rollup::check() const {
+  WEIR_ASSIGN(const Opened* opened, open());
+  if (opened->tracks != file_) return corrupt("a rollup is only a stub");
+  uint64_t offset = 0;
+  for (const RollupPage& page : opened->trailer.pages) {
+    WEIR_ASSIGN(const std::string index, read_checked(*file_, opened->index_at, page.extent));
+    WEIR_ASSIGN(const std::vector<RollupEntry> entries, decode_page(index));
+    if (entries.empty() || entries.back().series != page.last_series) {
+      return corrupt("a rollup's index is misdescribed");
+    }
+    for (const RollupEntry& entry : entries) {
+      if (std::exchange(offset, offset + entry.track.size) != entry.track.offset) {
+        return corrupt("a rollup has stray bytes");
+      }
+      WEIR_ASSIGN(const std::string bytes, read_checked(*file_, 0, entry.track));
+      WEIR_ASSIGN(const Track track, decode_track(bytes));
+      if (track.summaries.empty() || hole_for(track.summaries) != entry.whole) {
+        return corrupt("a rollup's track differs from its index");
+      }
+    }
+  }
+  return offset == opened->index_at ? ok() : corrupt("a rollup has stray bytes");
+}
+
 Status Rollup::blame(Status failure) const {
   if (!absl::IsUnavailable(failure)) is_damaged_ = true;
   return failure;

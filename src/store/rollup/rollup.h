@@ -70,6 +70,9 @@ class Rollup {
   // Blocks. The bytes of its index, and then of that trailer.
   Result<std::string> index_with(const RollupTrailer& trailer) const;
 
+  // Blocks. Decodes every track, and compares it with the index. For a rollup that is no stub.
+  Status check() const;
+
   // Returns `failure`. Unless that is an outage of the cold store, the rollup is made again.
   Status blame(Status failure) const;
   bool is_damaged() const { return is_damaged_; }

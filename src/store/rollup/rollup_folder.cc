@@ -1,5 +1,6 @@
 #include "store/rollup/rollup_folder.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 
 #include "base/hash.h"
@@ -19,7 +20,7 @@ std::optional<RollupName> name_in(std::string_view text) {
 RollupFolder::RollupFolder(FileSystem& fs, const std::string& store_folder, std::string source,
                            std::shared_ptr<ColdStore> cold)
     : fs_(fs),
-      folder_(store_folder + "/rollups"),
+      folder_(store_folder + "/" + kName),
       source_(std::move(source)),
       cold_(std::move(cold)) {}
 
@@ -40,7 +41,7 @@ Result<std::vector<RollupFile>> RollupFolder::load() {
     const std::optional<RollupName> name = name_in(text);
     uint64_t serial = 0;
     if (name && absl::SimpleAtoi(text.substr(text.find('.') + 1), &serial)) {
-      serial_ = std::max(serial_, serial);
+      serial_ = std::max(serial_.load(), serial);
       if (Result<RollupFile> file = open(*name, path); file.ok()) {
         files.push_back(*std::move(file));
         continue;
@@ -51,12 +52,16 @@ Result<std::vector<RollupFile>> RollupFolder::load() {
   return files;
 }
 
-Result<RollupFile> RollupFolder::write(const RollupName& name,
-                                       absl::FunctionRef<Status(File&)> fill) {
+Result<std::string> RollupFolder::new_path(const RollupName& name) {
   // A store that has been removed meanwhile must not get its folder back.
   WEIR_TRY(fs_.list(folder_of(folder_)).status());
   WEIR_TRY(fs_.make_folder(folder_));
-  const std::string path = fmt::format("{}/{}.{:09}", folder_, name.text(), ++serial_);
+  return fmt::format("{}/{}.{:09}", folder_, name.text(), ++serial_);
+}
+
+Result<RollupFile> RollupFolder::write(const RollupName& name,
+                                       absl::FunctionRef<Status(File&)> fill) {
+  WEIR_ASSIGN(const std::string path, new_path(name));
   const std::string draft = fmt::format("{}{}", path, kTemporarySuffix);
   WEIR_ASSIGN(const auto file, fs_.open(draft, OpenMode::stream));
   Status written = fill(*file);
@@ -64,6 +69,23 @@ Result<RollupFile> RollupFolder::write(const RollupName& name,
   if (written.ok()) return open(name, path);
   remove(draft);
   return written;
+}
+
+Result<RollupFile> RollupFolder::move_in(const RollupName& name, const std::string& path,
+                                         const std::shared_ptr<File>& file) {
+  const absl::Cleanup tidy = [&] { remove(path); };
+  WEIR_TRY(Rollup(name, file, nullptr).check());
+  WEIR_ASSIGN(const std::string own, new_path(name));
+  WEIR_TRY(publish_written(fs_, *file, path, own));
+  return open(name, own);
+}
+
+Result<RollupFile> RollupFolder::copy_in(const Rollup& rollup) {
+  return write(rollup.name(), [&](File& copy) {
+    WEIR_TRY(copy_bytes(rollup.file(), copy));
+    const std::shared_ptr<const File> unowned(std::shared_ptr<void>(), &copy);
+    return Rollup(rollup.name(), unowned, nullptr).check();
+  });
 }
 
 void RollupFolder::remove(const std::string& path) const {

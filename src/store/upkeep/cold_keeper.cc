@@ -103,7 +103,7 @@ void ColdKeeper::evict_next() {
   // A cold file is never compacted. One that has come back to be thinned has been so already.
   if (merger_.is_tidying() && !context_.disk_is_low && file.file->name().thinned == 0) return;
   const Duration since = awaiting_upload_since_.emplace(awaiting_upload_since_.value_or(now()));
-  const bool may_upload = !context_.copy_compacted ||
+  const bool may_upload = context_.is_first_in_line ||
                           now() - since >= std::min(kUploaderPatience, context_.options.hot);
   evicting_.busy = true;
   context_.runtime.offload(

@@ -9,8 +9,6 @@ namespace weir::storage {
 namespace {
 
 constexpr Duration kCompactAfterCopying = 2s;
-// The largest merge takes a minute, and may wait for those of a few other chains.
-constexpr Duration kCompactorPatience = 10min;
 constexpr Duration kRestAfterFailure = 1s;
 constexpr Duration kRestAfterTidyFailure = 1min;
 // Looking for files to thin or compact goes through all of them, and each year adds 8,000. After a
@@ -161,28 +159,23 @@ void Merger::compact() {
     if (spans.empty() || disk_.free_bytes < 3 * size_of(spans)) continue;
     const uint64_t stage = shared_stage(spans);
     MergeJob job{std::move(spans), SpanKind::sealed, stage};
-    if (context_.copy_compacted && context_.runtime.now() >= compact_alone_until_) {
+    const std::pair place(era, job.range());
+    if (context_.copy_compacted && std::exchange(not_to_be_copied_, std::nullopt) != place) {
       return copy_compacted(era, job.range());
     }
+    awaits_peer_ = false;
     return run(tidying_, context_.lanes.tidy, *ingester, std::move(job));
   }
-  waiting_since_.reset();
+  awaits_peer_ = false;
 }
 
-// A peer that fails, or takes too long, is left alone for as long again.
 void Merger::copy_compacted(size_t era, Range range) {
-  tidying_.busy = true;
-  waiting_since_ = waiting_since_.value_or(context_.runtime.now());
-  context_.copy_compacted(era, range, lifetime_.guard([this](const Status& copied) {
-    const Duration now = context_.runtime.now();
+  tidying_.busy = awaits_peer_ = true;
+  context_.copy_compacted(era, range, lifetime_.guard([=, this](const Status& copied) {
     tidying_.busy = false;
-    const Duration patience = std::min(kCompactorPatience, context_.compaction_delay_max);
-    if (absl::IsNotFound(copied) && now - waiting_since_.value_or(now) < patience) return;
-    waiting_since_.reset();
-    if (copied.ok()) return;
-    log::info("{}: compacting without a peer's help: {}", context_.options.source,
-              message_of(copied));
-    compact_alone_until_ = now + kCompactorPatience;
+    if (absl::IsNotFound(copied)) return;
+    if (!copied.ok()) not_to_be_copied_ = {era, range};
+    compact();
   }));
 }
 

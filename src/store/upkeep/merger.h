@@ -34,7 +34,7 @@ class Merger {
   // While a chain is catching up or being copied, but not for ever.
   bool compaction_is_delayed();
   // Whether files are being rewritten, or are about to be.
-  bool is_tidying() const { return tidying_.busy || waiting_since_ || delayed_since_; }
+  bool is_tidying() const { return tidying_.busy || awaits_peer_ || delayed_since_; }
 
   // Raised once a merged file has failed its check.
   std::optional<Alarm> alarm() const;
@@ -60,11 +60,10 @@ class Merger {
   bool sealing_held_ = false;
   Position sealing_through_;  // the end of the newest seal being merged
   WorkSlot bundling_;
-  WorkSlot tidying_;    // compaction and thinning
-  ReadForecast reads_;  // bundles cost a second encoding of every row
-  // Of compacted files: since when the peer has had none to copy, and until when it is not asked.
-  std::optional<Duration> waiting_since_;
-  Duration compact_alone_until_ = Duration::min();
+  WorkSlot tidying_;          // compaction and thinning
+  ReadForecast reads_;        // bundles cost a second encoding of every row
+  bool awaits_peer_ = false;  // for a compacted file
+  std::optional<std::pair<size_t, Range>> not_to_be_copied_;  // the era and range just asked for
   std::optional<Duration> delayed_since_;
   Status wrong_merge_;  // the latest
   Lifetime lifetime_;

@@ -10,8 +10,11 @@ namespace weir::storage {
 namespace {
 
 constexpr Duration kRestAfterFailure = 1min;
+// A search goes on past the first rollup that is lacking, since a peer may have older ones.
+constexpr size_t kLackingMax = 256;
 
 bool is_cold(const Piece& piece) { return piece.stored.cold != nullptr; }
+bool is_whole(const RollupFile& file) { return file.cold_bytes == 0 && !file.rollup->is_damaged(); }
 
 }  // namespace
 
@@ -23,7 +26,9 @@ RollupKeeper::RollupKeeper(History& history, Merger& merger, const ColdKeeper& c
       cold_(cold),
       lane_(fmt::format("rollup{}", checksum(context_.options.source) % 2), Priority::tidy),
       folder_(std::make_shared<RollupFolder>(context_.fs, context_.options.folder,
-                                             context_.options.source, context_.options.cold)) {}
+                                             context_.options.source, context_.options.cold)) {
+  context_.rollups = this;
+}
 
 bool RollupKeeper::has_cold_store() const {
   const std::shared_ptr<ColdStore>& store = context_.options.cold;
@@ -40,6 +45,46 @@ const RollupFile& RollupKeeper::file_of(const Cover& cover) const {
   return *std::ranges::find(files_, cover.rollup, &RollupFile::rollup);
 }
 
+const RollupFile* RollupKeeper::whole_file(std::string_view name) const {
+  const std::optional<RollupName> parsed = RollupName::parse(name);
+  const auto found = std::ranges::find_if(files_, [&](const RollupFile& file) {
+    return file.rollup->name() == parsed && is_whole(file);
+  });
+  return found == files_.end() ? nullptr : &*found;
+}
+
+std::vector<RollupPtr> RollupKeeper::whole_rollups() const {
+  std::vector<RollupPtr> whole;
+  for (const RollupFile& file : files_) {
+    if (is_whole(file)) whole.push_back(file.rollup);
+  }
+  return whole;
+}
+
+// Not on the lane that makes rollups, where it could wait a long time for another chain's.
+void RollupKeeper::take(std::string_view name, Draft draft, Callback<Status> done) {
+  context_.runtime.offload(
+      Lane("rollup-copies", Priority::bulk),
+      [folder = folder_, name = RollupName::parse(name).value(), draft = std::move(draft)] {
+        return folder->move_in(name, draft.path, draft.file);
+      },
+      lifetime_.guard([this, done = std::move(done)](Result<RollupFile> file) mutable {
+        const Status status = file.status();
+        if (file.ok()) keep(*std::move(file));
+        done(status);
+      }));
+}
+
+void RollupKeeper::suspect(std::string_view name) {
+  const RollupFile* file = whole_file(name);
+  if (file == nullptr) return;
+  context_.runtime.on_lane(lane_, [rollup = file->rollup] {
+    if (const Status checked = rollup->check(); !checked.ok()) rollup->blame(checked).IgnoreError();
+  });
+}
+
+bool RollupKeeper::waits() { return context_.disk_is_low || merger_.compaction_is_delayed(); }
+
 void RollupKeeper::advance() {
   if (!context_.options.compact || !slot_.is_free(now())) return;
   std::erase_if(retired_, [this](const auto& one) {
@@ -50,9 +95,8 @@ void RollupKeeper::advance() {
   });
   std::vector<uint64_t> state = history_.snapshots().state_of_files();
   const auto is_damaged = [](const RollupFile& file) { return file.rollup->is_damaged(); };
-  const bool waits = context_.disk_is_low || merger_.compaction_is_delayed();
-  state.insert(state.end(), {has_cold_store(), cold_.leave().may_delete, waits,
-                             std::ranges::any_of(files_, is_damaged)});
+  state.insert(state.end(), {has_cold_store(), cold_.leave().may_delete, waits(),
+                             context_.disk_is_low, std::ranges::any_of(files_, is_damaged)});
   if (state == searched_state_ && now() < search_anyway_at_) return;
   searched_state_ = std::move(state);
   std::erase_if(retry_at_, [this](const auto& one) { return now() >= one.second; });
@@ -60,14 +104,40 @@ void RollupKeeper::advance() {
   for (const auto& [range, time] : retry_at_) search_anyway_at_ = std::min(search_anyway_at_, time);
 
   retire_needless();
-  if (context_.options.rollup_seals == 0 || waits) return;
+  search(true);
+}
+
+// Copying costs so little that it does not wait for a catch-up's end, as other work does.
+void RollupKeeper::search(bool asks_peers) {
+  asks_peers = asks_peers && context_.copy_rollups;
+  const bool only_copies = waits();
+  if (context_.options.rollup_seals == 0 || context_.disk_is_low || (only_copies && !asks_peers))
+    return;
   const SnapshotPtr snapshot = history_.snapshot();
   const auto bytes_of = [this](const Cover& cover) {
     return std::max(file_of(cover).local_bytes, file_of(cover).cold_bytes);
   };
-  for_each_run(history_, snapshot->parts(), bytes_of,
-               [&](const RollupRun& run) { return begin(snapshot->parts(), run); });
-  if (!slot_.busy) sweep_cold(snapshot->parts());
+  Lack lack;
+  for_each_run(history_, snapshot->parts(), bytes_of, [&](const RollupRun& run) {
+    return visit(snapshot->parts(), run, only_copies, lack) ||
+           (!lack.to_sum_up.empty() && (!asks_peers || lack.names.size() >= kLackingMax));
+  });
+  if (slot_.busy) return;
+  if (asks_peers && !lack.names.empty()) {
+    return ask_peers(std::move(lack.names), !only_copies && !lack.to_sum_up.empty());
+  }
+  if (!lack.to_sum_up.empty()) return make(std::move(lack.to_sum_up));
+  if (!only_copies) sweep_cold(snapshot->parts());
+}
+
+void RollupKeeper::ask_peers(std::vector<std::string> names, bool would_make) {
+  slot_.busy = true;
+  context_.copy_rollups(std::move(names), would_make, lifetime_.guard([this](const Status& copied) {
+    slot_.busy = false;
+    if (searched_state_.empty()) return advance();  // some have come
+    if (!copied.ok() && !absl::IsNotFound(copied)) return search(false);
+    search_anyway_at_ = now();  // at the next tick
+  }));
 }
 
 void RollupKeeper::load() {
@@ -101,11 +171,12 @@ void RollupKeeper::retire_needless() {
   if (count > 0) history_.snapshots().set_rollups(rollups());
 }
 
-bool RollupKeeper::begin(const SnapshotParts& parts, const RollupRun& run) {
+// True if it has begun some work with the cold store. Otherwise it notes what is lacking.
+bool RollupKeeper::visit(const SnapshotParts& parts, const RollupRun& run, bool waits, Lack& lack) {
   const auto first = parts.pieces.begin() + static_cast<ptrdiff_t>(run.begin);
   const auto end = parts.pieces.begin() + static_cast<ptrdiff_t>(run.end);
   const bool belongs_in_cold = run.is_final && is_cold(*first) && is_cold(*std::prev(end));
-  if ((run.cover != nullptr && (!belongs_in_cold || file_of(*run.cover).cold_bytes > 0)) ||
+  if ((run.cover != nullptr && (waits || !belongs_in_cold || file_of(*run.cover).cold_bytes > 0)) ||
       (is_cold(*first) && !has_cold_store())) {
     return false;
   }
@@ -124,16 +195,22 @@ bool RollupKeeper::begin(const SnapshotParts& parts, const RollupRun& run) {
     const auto object = ObjectName::parse(first->stored.cold->object().key);
     if (object && object->office != office) offices.push_back(object->office);
     start(name, [name, offices](RollupFolder& folder) { return folder.adopt(name, offices); });
-  } else if (run.is_small_step) {
-    Progress goes_on = [is_wanted = std::weak_ptr(is_wanted_)] {
-      return is_wanted.expired() ? unavailable("the store is closed") : ok();
-    };
-    start(name, [=, pieces = std::move(pieces), smaller = rollups()](RollupFolder& folder) {
-      return folder.write(name,
-                          [&](File& out) { return make_rollup(pieces, smaller, out, goes_on); });
-    });
+  } else {
+    // A compacted file is the one run at several sizes.
+    if (lack.names.empty() || lack.names.back() != name.text()) lack.names.push_back(name.text());
+    if (run.is_small_step && lack.to_sum_up.empty()) lack.to_sum_up = std::move(pieces);
   }
   return slot_.busy;
+}
+
+void RollupKeeper::make(std::vector<Piece> files) {
+  Progress goes_on = [is_wanted = std::weak_ptr(is_wanted_)] {
+    return is_wanted.expired() ? unavailable("the store is closed") : ok();
+  };
+  const RollupName name = name_of(files);
+  start(name, [=, files = std::move(files), smaller = rollups()](RollupFolder& folder) {
+    return folder.write(name, [&](File& out) { return make_rollup(files, smaller, out, goes_on); });
+  });
 }
 
 void RollupKeeper::start(const RollupName& name, Job job) {
@@ -145,10 +222,15 @@ void RollupKeeper::start(const RollupName& name, Job job) {
         searched_state_.clear();
         if (!file.ok()) return note_failure(name, file.status());
         if (file->cold_bytes > 0) not_in_cold_store_.erase(name.range);
-        files_.push_back(*std::move(file));
-        history_.snapshots().set_rollups(rollups());
+        keep(*std::move(file));
         advance();
       }));
+}
+
+void RollupKeeper::keep(RollupFile file) {
+  files_.push_back(std::move(file));
+  history_.snapshots().set_rollups(rollups());
+  searched_state_.clear();
 }
 
 void RollupKeeper::note_failure(const RollupName& name, const Status& failure) {

@@ -1,4 +1,5 @@
-// Makes a store's rollups, sends old ones to the cold store, and removes the needless. On the loop.
+// Makes or copies a store's rollups, sends old ones to the cold store, and removes the needless. On
+// the loop.
 #pragma once
 
 #include "store/rollup/rollup_folder.h"
@@ -24,16 +25,34 @@ class RollupKeeper {
   void advance();
   const Figures& figures() const { return figures_; }
 
+  // What peers and backups may copy: the sound rollups that are no stubs. The first may give null.
+  const RollupFile* whole_file(std::string_view name) const;
+  std::vector<RollupPtr> whole_rollups() const;
+  // Checks a peer's rollup, and keeps it or else removes the draft.
+  void take(std::string_view name, Draft draft, Callback<Status> done);
+  // For when a copy of it has failed its check.
+  void suspect(std::string_view name);
+
  private:
   using Job = absl::AnyInvocable<Result<RollupFile>(RollupFolder&)>;
+  // What a search has found.
+  struct Lack {
+    std::vector<std::string> names;
+    std::vector<Piece> to_sum_up;  // the files of the first rollup that can be made
+  };
 
   Duration now() const { return context_.runtime.now(); }
   bool has_cold_store() const;
   std::vector<RollupPtr> rollups() const;
   const RollupFile& file_of(const Cover& cover) const;
   void retire_needless();
-  bool begin(const SnapshotParts& parts, const RollupRun& run);
+  bool waits();
+  void search(bool asks_peers);
+  bool visit(const SnapshotParts& parts, const RollupRun& run, bool waits, Lack& lack);
+  void ask_peers(std::vector<std::string> names, bool would_make);
+  void make(std::vector<Piece> files);
   void start(const RollupName& name, Job job);
+  void keep(RollupFile file);
   void note_failure(const RollupName& name, const Status& failure);
   void sweep_cold(const SnapshotParts& parts);
 

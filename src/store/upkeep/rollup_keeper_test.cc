@@ -5,7 +5,7 @@
 #include "store/cold/object_name.h"
 #include "store/common/retention_setting.h"
 #include "store/read/kept_rollups.h"
-#include "store/read/series_fold.h"
+#include "store/read/test_counter.h"
 #include "store/test_node.h"
 
 namespace weir::test_store {
@@ -15,23 +15,6 @@ using testing::IsEmpty;
 using testing::SizeIs;
 
 constexpr int64_t kRowsPerSeal = 600;
-
-struct Counter final : SeriesFold {
-  void begin(SeriesId /*series*/) override {}
-  Status add(const Rows& /*rows*/, size_t begin, size_t end) override {
-    raw += end - begin;
-    return ok();
-  }
-  bool can_take(const Summary& /*summary*/, bool /*is_in_rhythm*/) const override { return true; }
-  Status take(const Summary& summary) override {
-    summed += summary.count;
-    return ok();
-  }
-  Status end() override { return ok(); }
-
-  uint64_t raw = 0;
-  uint64_t summed = 0;
-};
 
 class RollupFiles : public testing::Test {
  protected:

@@ -58,11 +58,14 @@ Status check_merger(const Span& merged, std::span<const SpanPtr> parts, const Ca
                     newly_expired);
 }
 
-Status check_copied_merger(const Span& merged, std::span<const SpanPtr> parts,
-                           const Catalog& catalog, const IdMap& ids, bool all_names) {
-  WEIR_TRY(check_copied_seal(merged, parts));
-  if (!all_names && merged.header().series_after == merged.header().series_before) return ok();
-  return check_names(merged, std::bind_front(&KnownNames::has, KnownNames{catalog, ids}));
+Result<Range> check_copied_merger(const Draft& merged, std::span<const SpanPtr> parts,
+                                  const Catalog& catalog, const IdMap& ids, bool all_names) {
+  WEIR_ASSIGN(const SpanPtr span, Span::open(merged.file));
+  WEIR_TRY(check_copied_seal(*span, parts, merged.is_proofread));
+  if (all_names || span->header().series_after != span->header().series_before) {
+    WEIR_TRY(check_names(*span, std::bind_front(&KnownNames::has, KnownNames{catalog, ids})));
+  }
+  return range_of(span->header());
 }
 
 }  // namespace weir::storage

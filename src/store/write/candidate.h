@@ -37,7 +37,7 @@ Status check_merger(const Span& merged, std::span<const SpanPtr> parts, const Ca
 
 // The same for a file that another node has merged and decoded. Its names cost far more than the
 // rest. Unless `all_names`, they are compared only if the store might learn a series from them.
-Status check_copied_merger(const Span& merged, std::span<const SpanPtr> parts,
-                           const Catalog& catalog, const IdMap& ids, bool all_names);
+Result<Range> check_copied_merger(const Draft& merged, std::span<const SpanPtr> parts,
+                                  const Catalog& catalog, const IdMap& ids, bool all_names);
 
 }  // namespace weir::storage

@@ -113,16 +113,15 @@ void SpanIngester::replace(std::vector<SpanPtr> parts, Draft draft, const Lane& 
       [draft = std::move(draft), parts = std::move(parts), folder = folder_,
        catalog = context_.catalog, ids = era_.ids(),
        at_plant = !context_.options.journal]() -> Result<Stored> {
-        const Result<SpanPtr> merged = Span::open(draft.file);
-        Status checked = merged.status();
-        if (merged.ok()) checked = check_copied_merger(**merged, parts, *catalog, *ids, at_plant);
-        if (checked.ok()) return folder->publish(draft, range_of((*merged)->header()));
+        const Result<Range> range = check_copied_merger(draft, parts, *catalog, *ids, at_plant);
+        if (range.ok()) return folder->publish(draft, *range);
         folder->discard(draft);
-        return checked;
+        return range.status();
       },
       lifetime_.guard([this, done = std::move(done)](const Result<Stored>& file) mutable {
         if (!file.ok()) return done(file.status());
         context_.disk_failure = ok();
+        file->file->is_proofread = true;
         change([&](Era& era) { era.replace(*file); });
         done(Verdict::apply);
       }));

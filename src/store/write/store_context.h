@@ -30,6 +30,7 @@ struct Lanes {
 };
 
 class PoolFolder;
+class RollupKeeper;
 class SpanIngester;
 
 struct StoreContext {
@@ -42,9 +43,13 @@ struct StoreContext {
   std::shared_ptr<PoolFolder> pool;  // null at a plant
   std::function<void()> changed;
   std::function<void(const SpanIngester&, const Stored&)> file_added;  // may be empty
-  // Set while a peer compacts for this store: fetches its file of a range of an era, in place of
-  // the files there. `not_found` if the peer has yet to make it.
+  // These two are set while the store shares its work with peers, and end as SharedWork::copy does.
+  // The first fetches a peer's file of a range of an era, in place of the files there. The second
+  // gives `rollups` those of these names that a peer has.
   std::function<void(size_t era, Range, Callback<Status>)> copy_compacted;
+  std::function<void(std::vector<std::string>, bool would_make, Callback<Status>)> copy_rollups;
+  bool is_first_in_line = true;
+  RollupKeeper* rollups = nullptr;
   // At a plant: durably keeps the files in a range that a peer's ledger is about to pass.
   std::function<void(Range, Callback<Status>)> keep_stranded;
   std::vector<RetentionSetting> retention_so_far;      // the settings that are or were in force
