@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """What follows a catch-up: three replicas compact the backlog and sum it up, under TLS.
 
-Prints the office's CPU-s for each GB of backlog, from "current" until each replica has compacted the
-first 64 seals and has their rollup. Then it times some queries, empties one node, and times how long
-after its return that node has its rollup. Fails unless the office has exactly the plant's rows.
+Prints the office's CPU-s for each GB of backlog, from "current" until each replica has compacted
+the first 64 seals and has their rollup. Then it times some queries, empties one node, and times how
+long after its files that node has its rollup. Fails unless the office has exactly the plant's rows.
 WEIR_BINARY names another build. Takes about two minutes and 7 GB of disk.
 """
 
@@ -69,10 +69,11 @@ def time_queries(cluster: Cluster, start_ns: int) -> None:
 
 
 def time_rebuild(node: Node) -> None:
+    size = figure(node, "file_bytes")
     node.kill()
     shutil.rmtree(node.data / "chains")
     node.start()
-    wait_until(lambda: figure(node, "files") > 1, "the copy", 300)
+    wait_until(lambda: figure(node, "file_bytes") >= size, "the copy", 300)
     copied = time.monotonic()
     wait_until(lambda: has_settled(node), "the rollup", 300)
     print(f"an emptied node had its rollup {time.monotonic() - copied:.1f} s after its files")
@@ -99,8 +100,8 @@ def run(options: argparse.Namespace, folder: Path, stack: contextlib.ExitStack) 
     seconds, used_s = time.monotonic() - began, sorted(map(meter.used_s, cluster.office))
     stored = figure(cluster.office[0], "file_bytes") / built["bytes"]
     time_queries(cluster, built["start_ns"])
-    plant.faults(mode="pass")
     time_rebuild(cluster.office[0])
+    plant.faults(mode="pass")
     rows = check_history(cluster, plant, 600)
     print(f"{rows:,} rows, all checked, are stored in {stored:.1%} of the backlog's bytes")
     each = ", ".join(f"{used:.1f}" for used in used_s)

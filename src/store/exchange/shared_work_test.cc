@@ -97,8 +97,8 @@ class SharedWorkTest : public testing::Test {
 
 TEST_F(SharedWorkTest, OnlyTheFirstInLineReadsTheRowsThatItMergesAndSumsUp) {
   catch_up(line);
-  std::vector<std::shared_ptr<size_t>> reads;
-  for (Node* node : line) reads.push_back(count_reads_of_seals(*node));
+  const std::array reads{count_reads_of_seals(*line[0]), count_reads_of_seals(*line[1]),
+                         count_reads_of_seals(*line[2])};
   world.scheduler.run_for(30s);
   EXPECT_GE(*reads[0], 64);
   EXPECT_EQ(*reads[1] + *reads[2], 0);
