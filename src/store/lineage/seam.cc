@@ -80,7 +80,7 @@ Result<std::vector<size_t>> SeamJudge::operator()(const Rows& rows) const {
   std::vector<Deletion> deletions = deletions_of(*since, selection.series);
   for (size_t old = 0; old + 1 < since->eras.size(); ++old) {
     for (const auto& [own, series] : forgotten_series(*since, old, selection, era.ids.get())) {
-      for (const Deletion* one : own)
+      for (const AppliedDeletion* one : own)
         deletions.push_back(
             {since->eras[old].shown(one->position), series, one->from_ns, one->to_ns});
     }

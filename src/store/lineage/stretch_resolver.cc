@@ -13,7 +13,7 @@ namespace weir::storage {
 uint64_t StretchResolver::key_of(const Stored& span, Position limit) const {
   const SpanHeader& header = span.header();
   const uint64_t deletions =
-      std::ranges::count_if(deletions_in(parts.eras.back()), [&](const Deletion& deletion) {
+      std::ranges::count_if(deletions_in(parts.eras.back()), [&](const AppliedDeletion& deletion) {
         return !seam && deletion.position > header.after.position && deletion.position <= limit &&
                deletion.from_ns <= header.max_time_ns && deletion.to_ns >= header.min_time_ns;
       });

@@ -8,7 +8,7 @@
 namespace weir::storage {
 namespace {
 
-void add_deletion(const Deletion& deletion, Range hidden, Timeline& timeline) {
+void add_deletion(const AppliedDeletion& deletion, Range hidden, Timeline& timeline) {
   if (hidden.after < hidden.last)
     timeline.push_back({deletion.from_ns, deletion.to_ns, hidden.last, hidden.after});
 }
@@ -82,17 +82,17 @@ auto DeletionIndex::ranks_in(const SnapshotParts& parts, size_t index, const Pro
     early = {*stretch->election - 1, stretch->through};
     rank = stretch->elected;
   }
-  std::vector<Rank> ranks{[&era, early, rank](const Deletion& deletion) {
+  std::vector<Rank> ranks{[&era, early, rank](const AppliedDeletion& deletion) {
     return Range{{}, early.has(deletion.position) ? rank : era.shown(deletion.position)};
   }};
   if (!stretch || !stretch->locate) return ranks;
   // A deletion in a seam ranks at the parting. It also hides the seam's own earlier rows.
   ranks.emplace_back(
-      [&era, early, begins = parts.breaks[index - 1].position](const Deletion& deletion) {
+      [&era, early, begins = parts.breaks[index - 1].position](const AppliedDeletion& deletion) {
         return early.has(deletion.position) ? Range{begins, era.shown(deletion.position)} : Range{};
       });
   for (const Range run : stretch->inherited) {
-    ranks.emplace_back([early, run](const Deletion& deletion) {
+    ranks.emplace_back([early, run](const AppliedDeletion& deletion) {
       return early.has(deletion.position) ? run : Range{};
     });
   }
@@ -119,7 +119,7 @@ void DeletionIndex::add_era(const EraView& era, const Selection& selection, cons
   const std::vector<SeriesId> selected = lineage_ids_of(era, selection.series);
   // Comparing bytes finds a repeated set many times sooner than matching its ids would.
   std::map<std::string_view, Timeline*> by_set;
-  for (const Deletion& deletion : deletions_in(era)) {
+  for (const AppliedDeletion& deletion : deletions_in(era)) {
     if (deletion.to_ns < selection.from_ns || deletion.from_ns > selection.to_ns) continue;
     const std::span<const SeriesId> set = within_bounds_of(deletion.series, selected);
     if (set.empty()) continue;
@@ -138,7 +138,7 @@ void DeletionIndex::add_forgotten(const SnapshotParts& parts, size_t era,
                                   const Selection& selection, const Rank& rank) {
   for (const ForgottenSeries& forgotten : forgotten_series(parts, era, selection)) {
     Timeline& timeline = add_timeline(forgotten.store_ids);
-    for (const Deletion* deletion : forgotten.deletions)
+    for (const AppliedDeletion* deletion : forgotten.deletions)
       add_deletion(*deletion, rank(*deletion), timeline);
   }
 }

@@ -49,7 +49,7 @@ class DeletionIndex {
 
  private:
   // Gives the shown positions whose rows a deletion of one era hides. They begin alike for all.
-  using Rank = std::function<Range(const Deletion&)>;
+  using Rank = std::function<Range(const AppliedDeletion&)>;
 
   static Result<std::vector<Rank>> ranks_in(const SnapshotParts& parts, size_t index,
                                             const Progress& progress);

@@ -25,12 +25,12 @@ Duration followed_from(const SnapshotParts& parts, size_t era) {
 
 std::map<SeriesPattern, Sought> patterns_of(const EraView& era, Duration after,
                                             const Selection& selection) {
-  const std::span<const Deletion> deletions = deletions_in(era);
+  const std::span<const AppliedDeletion> deletions = deletions_in(era);
   std::map<SeriesPattern, Sought> patterns;
   for (const AuditEvent& event : era.notes->audit) {
     if (!is_pattern_event(event)) continue;
     const auto deletion =
-        std::ranges::lower_bound(deletions, event.position, {}, &Deletion::position);
+        std::ranges::lower_bound(deletions, event.position, {}, &AppliedDeletion::position);
     if (deletion == deletions.end() || deletion->position != event.position ||
         deletion->to_ns < selection.from_ns || deletion->from_ns > selection.to_ns) {
       continue;

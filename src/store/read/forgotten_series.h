@@ -11,8 +11,8 @@ namespace weir::storage {
 
 // An era's deletions of one pattern.
 struct ForgottenSeries {
-  std::vector<const Deletion*> deletions;  // among `deletions_in(era)`
-  std::vector<SeriesId> store_ids;         // sorted, not empty; some deletions may list some too
+  std::vector<const AppliedDeletion*> deletions;  // among `deletions_in(era)`
+  std::vector<SeriesId> store_ids;  // sorted, not empty; some deletions may list some too
 };
 
 // Among the selected series, for the deletions of that era that reach into the selected times.

@@ -64,7 +64,7 @@ Result<std::set<SeriesId>> find_unused(const SnapshotParts& parts, std::set<Seri
   }
   if (doubtful.empty()) return unused;
   std::ranges::sort(doubtful);
-  for (const Deletion& deletion : deletions_in(era)) {
+  for (const AppliedDeletion& deletion : deletions_in(era)) {
     if (deletion.position <= since) continue;
     for (const SeriesId id : deletion.series) {
       if (std::ranges::binary_search(doubtful, id)) unused.erase(id);

@@ -18,13 +18,13 @@ Result<Snapshot> history_of(std::vector<Piece> files, std::span<const RollupPtr>
   const auto ids = std::make_shared<IdMap>();
   for (SeriesId id = 0; id < last.series_after; ++id) ids->add(id, id);
   const auto parts = std::make_shared<SnapshotParts>();
-  const auto acts = std::make_shared<SpanNotes>();  // which tell when the clocks were set
+  const auto acts = std::make_shared<AppliedNotes>();  // which tell when the clocks were set
   for (Piece& file : files) {
     file.era = 0;
     parts->reads_kept_rollups = parts->reads_kept_rollups || has_annex(*file.stored.span);
     if (file.stored.header().audit_count == 0) continue;
     WEIR_ASSIGN(const SpanNotes notes, file.stored.span->notes());
-    std::ranges::copy(notes.audit, std::back_inserter(acts->audit));
+    for (const AuditEvent& event : notes.audit) acts->audit.push_back(event);
   }
   parts->eras = {{.limit = last.last.position, .ids = ids, .notes = acts}};
   parts->covers = find_covers(files, smaller);

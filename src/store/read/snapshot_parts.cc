@@ -38,10 +38,11 @@ PieceList::Iterator piece_at(const SnapshotParts& parts, size_t era, Position pl
       [](const Piece& piece) { return std::pair(piece.era, piece.stored.range().last); });
 }
 
-std::span<const Deletion> deletions_in(const EraView& era) {
-  const std::vector<Deletion>& all = era.notes->deletions;
-  const auto first = std::ranges::upper_bound(all, era.repeated, {}, &Deletion::position);
-  return {first, std::ranges::upper_bound(first, all.end(), era.limit, {}, &Deletion::position)};
+std::span<const AppliedDeletion> deletions_in(const EraView& era) {
+  const std::span<const AppliedDeletion> all = era.notes->deletions;
+  const auto first = std::ranges::upper_bound(all, era.repeated, {}, &AppliedDeletion::position);
+  return {first,
+          std::ranges::upper_bound(first, all.end(), era.limit, {}, &AppliedDeletion::position)};
 }
 
 std::vector<Deletion> deletions_of(const SnapshotParts& parts, const std::vector<SeriesId>& series,
@@ -49,19 +50,21 @@ std::vector<Deletion> deletions_of(const SnapshotParts& parts, const std::vector
   std::vector<Deletion> found;
   for (size_t index = 0; index < parts.eras.size(); ++index) {
     const EraView& era = parts.eras[index];
-    const std::span<const Deletion> all = deletions_in(era);
-    const auto is_earlier = [&](const Deletion& one) { return era.shown(one.position) <= after; };
+    const std::span<const AppliedDeletion> all = deletions_in(era);
+    const auto is_earlier = [&](const AppliedDeletion& one) {
+      return era.shown(one.position) <= after;
+    };
     const std::span own(std::ranges::partition_point(all, is_earlier), all.end());
     if (own.empty()) continue;
     const std::vector<SeriesId> selected = lineage_ids_of(era, series);
-    for (const Deletion& deletion : own) {
+    for (const AppliedDeletion& deletion : own) {
       found.push_back({era.shown(deletion.position),
                        store_ids_in_both(era, deletion.series, selected), deletion.from_ns,
                        deletion.to_ns});
     }
     const std::span<Deletion> shown = std::span(found).last(own.size());
     for (const ForgottenSeries& forgotten : forgotten_series(parts, index, {series})) {
-      for (const Deletion* deletion : forgotten.deletions) {
+      for (const AppliedDeletion* deletion : forgotten.deletions) {
         if (deletion < own.data()) continue;
         std::vector<SeriesId>& covered = shown[deletion - own.data()].series;
         const std::vector<SeriesId> listed = std::exchange(covered, {});

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <span>
 
+#include "store/common/applied_notes.h"
 #include "store/disk/ledger.h"
 #include "store/read/erasure_stamp.h"
 #include "store/read/piece_list.h"
@@ -60,7 +61,7 @@ struct EraView {
   std::shared_ptr<const IdMap> ids;
   std::shared_ptr<const IdMap> used_ids;  // these two as Era gives them
   std::shared_ptr<const std::vector<FirstUse>> first_uses;
-  std::shared_ptr<const SpanNotes> notes;
+  std::shared_ptr<const AppliedNotes> notes;
   std::shared_ptr<const std::vector<StampedAhead>> erased_ahead;  // of its expired spans
   std::shared_ptr<const std::vector<Boundary>> epoch_ends;        // the same
   std::optional<Stretch> stretch;                                 // of what follows `repeated`
@@ -153,7 +154,7 @@ struct SnapshotParts {
 };
 
 // Those that the snapshot reads from this era, in its plant positions and lineage ids.
-std::span<const Deletion> deletions_in(const EraView& era);
+std::span<const AppliedDeletion> deletions_in(const EraView& era);
 // In shown positions and store ids. Each lists those of `series` (sorted) that it covers.
 std::vector<Deletion> deletions_of(const SnapshotParts& parts, const std::vector<SeriesId>& series,
                                    Position after = {});

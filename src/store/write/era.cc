@@ -5,25 +5,6 @@
 #include "store/read/snapshot_parts.h"
 
 namespace weir::storage {
-namespace {
-
-Position position_of(const Epoch& epoch) { return epoch.first; }
-Position position_of(const Deletion& deletion) { return deletion.position; }
-Position position_of(const AuditEvent& event) { return event.position; }
-
-void copy_notes(const SpanNotes& from, Range range, SpanNotes& to) {
-  const auto copy = [&](const auto& source, auto& target) {
-    for (const auto& note : source) {
-      if (range.after < position_of(note) && position_of(note) <= range.last)
-        target.push_back(note);
-    }
-  };
-  copy(from.epochs, to.epochs);
-  copy(from.deletions, to.deletions);
-  copy(from.audit, to.audit);
-}
-
-}  // namespace
 
 void Tally::count(const Stored& stored, int sign) {
   (stored.file ? file_bytes : memory_bytes) += sign * stored.local_bytes();
@@ -278,7 +259,7 @@ Ledger Era::ledger_at(const Mark& floor) const {
                 .dropped_through_ns = dropped_through_ns_};
   ledger.first_uses = first_uses_;
   ledger.epoch_ends = *epoch_ends_;
-  copy_notes(*notes_, {Position{}, floor.position()}, ledger.notes);
+  ledger.notes = notes()->through(floor.position());
   return ledger;
 }
 
@@ -344,11 +325,9 @@ void Era::advance() {
 }
 
 void Era::learn_notes(const SpanNotes& notes) {
-  if (notes == SpanNotes{}) return;
-  auto all = std::make_shared<SpanNotes>(*notes_);
-  copy_notes(notes, {applied_.position(), Position{UINT64_MAX}}, *all);
-  if (all->deletions.size() != notes_->deletions.size()) ++rewrites_;
-  notes_ = std::move(all);
+  const size_t deletions = this->notes()->deletions.size();
+  notes_.add(notes, applied_.position());
+  if (this->notes()->deletions.size() != deletions) ++rewrites_;
 }
 
 }  // namespace weir::storage

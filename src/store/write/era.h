@@ -8,6 +8,7 @@
 #include <set>
 #include <span>
 
+#include "store/common/applied_notes.h"
 #include "store/common/catalog.h"
 #include "store/common/holdings.h"
 #include "store/disk/ledger.h"
@@ -82,7 +83,7 @@ class Era {
   // The applied spans that end after `position`, with bundles in place of their parts.
   std::vector<Readable> readable_after(Position position) const;
   // Of everything applied, expired or not.
-  const std::shared_ptr<const SpanNotes>& notes() const { return notes_; }
+  const std::shared_ptr<const AppliedNotes>& notes() const { return notes_.notes(); }
   std::shared_ptr<const IdMap> ids() const;
   // Those of them that are not merely presumed. Null if the era has every registration.
   std::shared_ptr<const IdMap> sure_ids() const;
@@ -226,7 +227,7 @@ class Era {
   Entries patches_;  // files inside a damaged one, until they cover it
   std::map<Position, Readable> bundles_;
   std::vector<SpanHeader> expected_;
-  std::shared_ptr<const SpanNotes> notes_ = std::make_shared<SpanNotes>();
+  NoteCollector notes_;
   std::shared_ptr<const std::vector<StampedAhead>> erased_ahead_ =
       std::make_shared<std::vector<StampedAhead>>();
   std::shared_ptr<const std::vector<Boundary>> epoch_ends_ =

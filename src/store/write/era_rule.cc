@@ -180,8 +180,8 @@ bool Era::contradicts(uint64_t lineage, std::span<const Epoch> epochs,
 
   // Where both sides know every epoch, they must know the same ones.
   const Position from = std::max(origin_ + 1, epochs.front().first);
-  return lacks_an_epoch(notes_->epochs, epochs, from, applied_.position()) ||
-         lacks_an_epoch(epochs, notes_->epochs, from, newest.position);
+  return lacks_an_epoch(notes()->epochs, epochs, from, applied_.position()) ||
+         lacks_an_epoch(epochs, notes()->epochs, from, newest.position);
 }
 
 }  // namespace weir::storage
