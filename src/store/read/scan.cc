@@ -67,7 +67,8 @@ class FinalScan final : public Scan {
  public:
   FinalScan(const std::shared_ptr<const SnapshotParts>& parts, const Selection& selection,
             ScanOptions options, DeletionIndex deletions, const Progress& progress)
-      : batches_(parts, selection, std::move(options), std::move(deletions), progress) {}
+      : batches_(parts, selection, std::move(options), std::move(deletions), progress,
+                 Versions::Needless::overwritten) {}
 
   Result<bool> next(Rows& rows) override {
     clear_rows(rows);
@@ -171,7 +172,8 @@ class ChangeScan final : public CorrectionScan {
   void begin(const Selection& selection, bool positions) {
     const ScanOptions options{positions, [](const RunSummary&) { return true; }};
     batches_.emplace(parts_, selection, options, DeletionIndex::of_expired(*parts_, selection),
-                     progress_);
+                     progress_,
+                     positions ? Versions::Needless::none : Versions::Needless::repeated);
   }
 
   // The rows of the next batch that a different value replaces.

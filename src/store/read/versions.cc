@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kBatchCost = 8192;
 constexpr size_t kTextBytesPerCost = 512;
 constexpr size_t kSummaryCost = 8;
+constexpr size_t kPassedPerCost = 8;
 // Beyond this many files, a cursor that must wait is parked: it lets go of its index page and of
 // most of its block, and reads them again when it needs them. 512 at about 150 kB are 77 MB.
 constexpr size_t kOpenFilesMax = 512;
@@ -71,12 +72,14 @@ struct Versions::Cursor {
 };
 
 Versions::Versions(std::shared_ptr<const SnapshotParts> parts, Selection selection,
-                   ScanOptions options, DeletionIndex deletions, Progress progress)
+                   ScanOptions options, DeletionIndex deletions, Progress progress,
+                   Needless needless)
     : parts_(std::move(parts)),
       selection_(std::move(selection)),
       options_(std::move(options)),
       deletions_(std::move(deletions)),
-      progress_(std::move(progress)) {
+      progress_(std::move(progress)),
+      needless_(needless) {
   *parts_->was_read = true;
 }
 
@@ -91,7 +94,8 @@ Status Versions::fill(Rows& rows, std::vector<RunSummary>& summaries) {
     Cursor& cursor = cursors_[heap_.front().cursor];
     if (cursor.decoded) {
       prefetch(heap_.front().cursor + 2);
-      cost += take_rows(cursor, rows) * cursor.row_cost;
+      const size_t passed = pass_needless(cursor);
+      cost += passed > 0 ? 1 + passed / kPassedPerCost : take_rows(cursor, rows) * cursor.row_cost;
       if (cursor.run.begin == cursor.run.end) {
         WEIR_TRY(begin_run(cursor, cursor.run.choice + 1, cursor.run.end));
       }
@@ -194,6 +198,38 @@ bool Versions::summarize(const Cursor& cursor, std::vector<RunSummary>& summarie
   if (!options_.summarizes(run)) return false;
   summaries.push_back(run);
   return true;
+}
+
+// A collector that sends a stretch again sends the same times in the same order. The heap would
+// hand each of those rows over by itself, once for every copy. Returns how many rows it has passed
+// over.
+size_t Versions::pass_needless(Cursor& cursor) const {
+  const Key& own = heap_.front();
+  const Key* other = runner_up();
+  if (needless_ == Needless::none || other == nullptr || other->series != own.series ||
+      other->time_ns != own.time_ns) {
+    return 0;
+  }
+  const Cursor& later = cursors_[other->cursor];
+  WEIR_CHECK(later.decoded && other->cursor > own.cursor);
+  size_t count = std::min(cursor.run.end - cursor.run.begin, later.run.end - later.run.begin);
+  const auto keep_while_equal = [&](auto column) {
+    const auto* first = (cursor.rows.*column).data() + cursor.run.begin;
+    count =
+        std::mismatch(first, first + count, (later.rows.*column).data() + later.run.begin).first -
+        first;
+  };
+  keep_while_equal(&Rows::time_ns);
+  if (needless_ == Needless::repeated) {
+    keep_while_equal(&Rows::type);
+    keep_while_equal(&Rows::bits);
+    // The bits of a string are its place among its own block's.
+    const ValueType* types = cursor.rows.type.data() + cursor.run.begin;
+    if (!cursor.rows.texts.empty())
+      count = std::find(types, types + count, ValueType::string) - types;
+  }
+  cursor.run.begin += count;
+  return count;
 }
 
 size_t Versions::take_rows(Cursor& cursor, Rows& rows) {

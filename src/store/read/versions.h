@@ -11,8 +11,12 @@ namespace weir::storage {
 // A cursor decodes a block only when the merge reaches it, and hands over whole runs of rows.
 class Versions {
  public:
+  // Which versions it may leave out, where whole runs of them are written again. The second are
+  // those that a later one repeats, so that each sample still shows every value that it has had.
+  enum class Needless : uint8_t { none, repeated, overwritten };
+
   Versions(std::shared_ptr<const SnapshotParts> parts, Selection selection, ScanOptions options,
-           DeletionIndex deletions, Progress progress = {});
+           DeletionIndex deletions, Progress progress = {}, Needless needless = Needless::none);
   ~Versions();
 
   // Appends a few thousand rows and summaries. A summary stands only for rows written once.
@@ -41,6 +45,7 @@ class Versions {
   void choose_group();
   const Key* runner_up() const;
   bool summarize(const Cursor& cursor, std::vector<RunSummary>& summaries) const;
+  size_t pass_needless(Cursor& cursor) const;
   size_t take_rows(Cursor& cursor, Rows& rows);
   void read_ahead(size_t index);
   void prefetch(size_t cursor) const;
@@ -58,6 +63,7 @@ class Versions {
   ScanOptions options_;
   DeletionIndex deletions_;
   Progress progress_;
+  Needless needless_;
   ReadAhead blocks_ahead_;
   size_t next_series_ = 0;     // in the selection: the first after this group
   std::vector<Slice> slices_;  // by era
