@@ -19,6 +19,13 @@ bool may_match(const Part& part, const BlockFilter& filter) {
   return wanted != filter.series.end() && *wanted <= part.last_series;
 }
 
+bool wants_all_of(const PageInfo& page, const BlockFilter& filter) {
+  const auto first = std::ranges::lower_bound(filter.series, page.first_series);
+  const auto count = std::upper_bound(first, filter.series.end(), page.last_series) - first;
+  return page.min_time_ns >= filter.from_ns && page.max_time_ns <= filter.to_ns &&
+         (filter.series.empty() || count > page.last_series - page.first_series);
+}
+
 // Takes the first page or chapter that may match off `rest`, with all before it. Null at the end.
 const PageInfo* take_match(std::span<const PageInfo>& rest, const BlockFilter& filter) {
   const SeriesId first = filter.series.empty() ? 0 : filter.series.front();
@@ -96,6 +103,23 @@ Result<const BlockInfo*> SpanReader::next_block() {
     state.pages = *state.chapter;
     state.chapters = rest;
   }
+}
+
+uint64_t SpanReader::wanted_until() const {
+  // Fetching these takes less time than a further request.
+  constexpr uint64_t kGapBytesMax = 64 << 10;
+  const State& state = *state_;
+  const std::span<const BlockInfo> blocks = std::span(*state.blocks).subspan(state.next_block - 1);
+  uint64_t end = blocks.front().offset;
+  for (const BlockInfo& block : blocks) {
+    if (block.offset > end + kGapBytesMax) return end;
+    if (may_match(block, state.filter)) end = block.offset + block.size;
+  }
+  for (const PageInfo& page : state.pages) {
+    if (!wants_all_of(page, state.filter)) break;
+    end = page.extent.offset + page.extent.size;
+  }
+  return end;
 }
 
 Result<const codec::TickTable*> SpanReader::tick_table() {

@@ -45,6 +45,9 @@ class SpanReader {
   // The next block that may hold rows that pass the filter (at first, any), or null at the end.
   // Reads only the index pages that can list one. Valid until the next call.
   Result<const BlockInfo*> next_block();
+  // After a block: the offset up to which the filter is known to want the file from there on, but
+  // for small gaps. Reads nothing.
+  uint64_t wanted_until() const;
 
   // Replaces `rows` with the block's rows, reusing its memory.
   Status decode(const BlockInfo& block, Columns columns, Rows& rows);

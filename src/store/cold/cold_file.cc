@@ -3,9 +3,6 @@
 #include <algorithm>
 
 #include "base/record_file.h"
-#include "base/wall.h"
-#include "span/ahead.h"
-#include "span/compress.h"
 
 namespace weir::storage {
 namespace {
@@ -13,50 +10,8 @@ namespace {
 constexpr Framing<uint16_t> kFraming{"WEIRCOLD", 1};
 // Four of the largest fetches.
 constexpr size_t kOwnCacheBytes = size_t{32} << 20;
-constexpr Duration kFarAhead = 5s;
-constexpr size_t kListedAheadMax = 4096;
-
-int64_t far_ahead_after_ns(const SpanHeader& header) {
-  return add_saturating(header.last.wall_ns, kFarAhead.count());
-}
 
 }  // namespace
-
-bool SeriesAhead::are_in(const SpanHeader& header) {
-  return header.max_time_ns > far_ahead_after_ns(header);
-}
-
-std::optional<SeriesAhead> SeriesAhead::of(const SpanPtr& span) {
-  SeriesAhead ahead{far_ahead_after_ns(span->header())};
-  std::vector<StampedAhead> found;
-  if (!are_in(span->header()) || !add_ahead(found, span, ahead.after_ns).ok()) return std::nullopt;
-  if (found.size() <= kListedAheadMax) {
-    std::ranges::transform(found, std::back_inserter(ahead.series), &StampedAhead::series);
-    return ahead;
-  }
-  std::string bits(found.back().series / 8 + 1, 0);
-  for (const StampedAhead& one : found) {
-    char& byte = bits[one.series / 8];
-    byte = static_cast<char>(byte | 1 << one.series % 8);
-  }
-  const std::string_view frame = compress_frame(bits, Content::text);
-  ahead.unpacked_bytes = bits.size();
-  ahead.packed_bits = frame.size() < bits.size() ? frame : bits;
-  return ahead;
-}
-
-bool SeriesAhead::has_any(std::span<const SeriesId> ids) const {
-  if (unpacked_bytes == 0) {
-    return std::ranges::any_of(series,
-                               [&](SeriesId id) { return std::ranges::binary_search(ids, id); });
-  }
-  if (unpacked_bytes > std::numeric_limits<SeriesId>::max() / 8) return true;
-  std::string bits = packed_bits;
-  bits.resize(unpacked_bytes);
-  if (packed_bits.size() != bits.size() && !expand_frame(packed_bits, bits)) return true;
-  return std::ranges::any_of(
-      ids, [&](SeriesId id) { return id / 8 < bits.size() && (bits[id / 8] >> id % 8 & 1) != 0; });
-}
 
 Result<Stub> Stub::of(const Span& span, std::string key, bool all_names) {
   Stub stub{std::move(key), span.outline()};
@@ -105,15 +60,16 @@ void ColdFile::forget_cached() const {
   cached_as_ = ++count;
 }
 
-bool ColdFile::rules_out(std::span<const SeriesId> series, int64_t from_ns) const {
+bool ColdFile::rules_out(std::span<const SeriesId> series, int64_t from_ns, int64_t to_ns) const {
   if (!local_.stub) return false;
   const std::scoped_lock lock(mutex_);
-  if (!ahead_) {
-    const std::optional<Stub> stub = Stub::read(*local_.stub).value_or(std::nullopt);
+  if (!times_) {
+    std::optional<Stub> stub = Stub::read(*local_.stub).value_or(std::nullopt);
     if (!stub) return false;
-    ahead_ = stub->ahead.value_or(SeriesAhead{INT64_MAX});
+    times_ = stub->times ? *std::move(stub->times)
+                         : TimeMap::of(stub->ahead.value_or(SeriesAhead{INT64_MAX}));
   }
-  return from_ns > ahead_->after_ns && !ahead_->has_any(series);
+  return !times_->may_hold(series, from_ns, to_ns);
 }
 
 Status ColdFile::read_into(uint64_t offset, char* out, size_t size) const {
@@ -130,8 +86,10 @@ Status ColdFile::read_into(uint64_t offset, char* out, size_t size) const {
   Status read = store_->read_into(object_, cached_as_, offset, out, size);
   if (read.ok()) return read;
   if (absl::IsNotFound(read)) return corrupt("it is missing from the cold store");
-  return absl::IsUnavailable(read) ? at("the cold store is needed, and cannot be read", read)
-                                   : read;
+  if (!absl::IsUnavailable(read)) return read;
+  has_failed_ = true;
+  store_->note_failure();
+  return at("the cold store is needed, and cannot be read", read);
 }
 
 }  // namespace weir::storage

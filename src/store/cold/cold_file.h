@@ -9,25 +9,9 @@
 
 #include "span/layout.h"
 #include "store/cold/cold_store.h"
+#include "store/cold/time_map.h"
 
 namespace weir::storage {
-
-// A span's only series with rows that are stamped after that time.
-struct SeriesAhead {
-  int64_t after_ns = 0;
-  std::vector<SeriesId> series;  // sorted
-  // In place of a long list: a bit for each id, the lowest first, compressed unless that is longer.
-  std::string packed_bits;
-  uint64_t unpacked_bytes = 0;
-
-  // Whether the span has a row that is far ahead of its writing.
-  static bool are_in(const SpanHeader& header);
-  // Blocks. Empty if it has none, or cannot be read.
-  static std::optional<SeriesAhead> of(const SpanPtr& span);
-
-  // Whether it has any of these, which are sorted.
-  bool has_any(std::span<const SeriesId> ids) const;
-};
 
 struct Stub {
   std::string key;
@@ -35,7 +19,8 @@ struct Stub {
   // The span's sections as they are stored. Names are left out unless a start needs them.
   std::string notes;
   std::string names;
-  std::optional<SeriesAhead> ahead;
+  std::optional<SeriesAhead> ahead;  // no longer written
+  std::optional<TimeMap> times;
 
   // Blocks.
   static Result<Stub> of(const Span& span, std::string key, bool all_names);
@@ -65,8 +50,10 @@ class ColdFile final : public File {
   const std::shared_ptr<ColdStore>& store() const { return store_; }
   // For when a checksum has failed.
   void forget_cached() const;
-  // Whether the stub shows that none of the sorted `series` has a row from that time on. May block.
-  bool rules_out(std::span<const SeriesId> series, int64_t from_ns) const;
+  // Whether the stub shows that none of the sorted `series` has a row in these times. May block.
+  bool rules_out(std::span<const SeriesId> series, int64_t from_ns, int64_t to_ns) const;
+  // Whether the store has failed to answer a read since the last call.
+  bool take_failure() const { return has_failed_.exchange(false); }
 
   // A missing object is `corrupt`.
   Status read_into(uint64_t offset, char* out, size_t size) const override;
@@ -80,8 +67,9 @@ class ColdFile final : public File {
   ObjectInfo object_;
   Local local_;
   mutable std::atomic<uint64_t> cached_as_ = 0;
+  mutable std::atomic<bool> has_failed_ = false;
   mutable std::mutex mutex_;
-  mutable std::optional<SeriesAhead> ahead_;  // once the stub has been read
+  mutable std::optional<TimeMap> times_;  // once the stub has been read
 };
 
 }  // namespace weir::storage

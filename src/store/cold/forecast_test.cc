@@ -77,7 +77,7 @@ TEST_F(ColdForecast, TheScrubListsItsSeriesInAStubOfRelease040) {
   let_go_cold(1);
   const std::string path = node.store->cold_keeper().stubs().front().first.file->path();
   storage::Stub stub = must(storage::Stub::decode(must(read_file(node.machine.disk, path))));
-  stub.ahead.reset();
+  stub.times.reset();
   ASSERT_EQ(publish_file(node.machine.disk, path, stub.encode()), ok());
   set_store_down(true);
   ASSERT_TRUE(absl::IsUnavailable(read_recent({0}).status()));
@@ -86,6 +86,16 @@ TEST_F(ColdForecast, TheScrubListsItsSeriesInAStubOfRelease040) {
   node.options.scrub_period = 10s;
   restart();
   world.scheduler.run_for(30s);
+  expect_only_forecasts_to_need_the_store();
+}
+
+TEST_F(ColdForecast, AStubOfRelease041SparesTheStoreEvenBeforeItHasAMap) {
+  let_go_cold(1);
+  const std::string path = node.store->cold_keeper().stubs().front().first.file->path();
+  storage::Stub stub = must(storage::Stub::decode(must(read_file(node.machine.disk, path))));
+  stub.times.reset();
+  stub.ahead = {stub.outline.layout.header.last.wall_ns + 5 * kSecondNs, {1}};
+  ASSERT_EQ(publish_file(node.machine.disk, path, stub.encode()), ok());
   expect_only_forecasts_to_need_the_store();
 }
 

@@ -68,7 +68,7 @@ class Search {
     std::vector<const Cover*> covers = covers_of(parts_, slice_.from_ns, slice_.to_ns);
     size_t cover_begin = 0;  // of the last one
     for (size_t i = pieces.size(); i-- > first;) {
-      if (latest_through[i] < slice_.from_ns) break;
+      if (latest_through[i] < selection_.from_ns) break;
       const Piece& piece = pieces[i];
       if (i + 1 == pieces.size() || piece.era != pieces[i + 1].era) {
         open_era(piece.era, seekers);
@@ -133,6 +133,16 @@ class Search {
       slice_.store_ids.push_back(seeker->series);
     }
     unpruned_rows_ = open_.size();
+    narrow_times();
+  }
+
+  // No row from before every open series' best one matters. One series that is stamped far ahead
+  // keeps all others open, and their files are then passed over by this.
+  void narrow_times() {
+    int64_t least_ns = kTimeMax;
+    for (const Seeker* seeker : open_)
+      least_ns = std::min(least_ns, seeker->sample.found ? seeker->sample.time_ns : kTimeMin);
+    slice_.from_ns = std::max(selection_.from_ns, least_ns);
   }
 
   // Costs a step per open series, so it waits until reading has cost as much.
@@ -153,6 +163,7 @@ class Search {
     slice_.lineage_ids.resize(kept);
     slice_.store_ids.resize(kept);
     unpruned_rows_ = 0;
+    narrow_times();
   }
 
   // Those seekers for which the rollup can answer rest while its pieces are read.

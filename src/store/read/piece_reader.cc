@@ -16,6 +16,11 @@ bool may_hold(const SpanHeader& header, const Slice& slice) {
          slice.lineage_ids.front() < header.series_after;
 }
 
+bool is_ruled_out(const Stored& stored, const Slice& slice) {
+  return stored.cold && TimeMap::is_needed(stored.header()) &&
+         stored.cold->rules_out(slice.lineage_ids, slice.from_ns, slice.to_ns);
+}
+
 void drop_rows(Rows& rows, std::span<const size_t> dropped) {
   const auto close_up = [&](auto& column) {
     if (column.empty() || dropped.empty()) return;
@@ -53,11 +58,7 @@ void PieceReader::release_memory() {
 
 Result<const BlockInfo*> PieceReader::next_block() {
   if (stored_.range().last <= era_.repeated) return nullptr;
-  // One forecast must not make the recent rows of other series need the cold store.
-  if (!positioned_ && stored_.cold && slice_.from_ns > stored_.header().last.wall_ns &&
-      stored_.cold->rules_out(slice_.lineage_ids, slice_.from_ns)) {
-    return nullptr;
-  }
+  if (!positioned_ && is_ruled_out(stored_, slice_)) return nullptr;
   if (stored_.cold && ShortReads::cache() != nullptr)
     return too_large("the scan needs the cold store");
   if (!std::exchange(positioned_, true)) {
@@ -69,6 +70,7 @@ Result<const BlockInfo*> PieceReader::next_block() {
       block_positions_ = BlockPositions::of(stored_.span);
     }
   }
+  const ColdReach reach(wanted_until_);
   for (;;) {
     const Result<const BlockInfo*> block = reader_.next_block();
     if (!block.ok()) return stored_.blame(block.status());
@@ -78,6 +80,7 @@ Result<const BlockInfo*> PieceReader::next_block() {
       continue;
     given_series_ = (*block)->first_series;
     given_offset_ = (*block)->offset;
+    if (stored_.cold && given_offset_ >= wanted_until_) wanted_until_ = reader_.wanted_until();
     return *block;
   }
 }
@@ -143,6 +146,7 @@ Status PieceReader::decode(const BlockInfo& block, Columns columns, Rows& rows) 
   columns.positions = positions || reach == Reach::by_position;
   if (columns.positions && !tick_reader_) tick_reader_.emplace(stored_.span);
   SpanReader& reader = columns.positions ? *tick_reader_ : reader_;
+  const ColdReach cold_reach(wanted_until_);
   const Status decoded = reader.decode(block, columns, rows);
   if (!decoded.ok()) return stored_.blame(decoded);
   if (block_positions_ && rows.position.size() == block.row_count && block.row_count > 0) {

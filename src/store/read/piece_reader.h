@@ -27,6 +27,8 @@ struct Run {
 };
 
 bool may_hold(const SpanHeader& header, const Slice& slice);
+// Whether a cold file's stub shows that it has none of the slice's rows. May block.
+bool is_ruled_out(const Stored& stored, const Slice& slice);
 
 // Reads one span as its snapshot sees it. The era and the slice must outlive it.
 class PieceReader {
@@ -77,6 +79,7 @@ class PieceReader {
   bool positioned_ = false;    // whether `reader_` goes on after the last block given
   SeriesId given_series_ = 0;  // the first series and the offset of that block
   uint64_t given_offset_ = 0;
+  uint64_t wanted_until_ = 0;  // in a cold file: as SpanReader gives it for that block
   std::optional<SpanReader> tick_reader_;
   std::shared_ptr<BlockPositions> block_positions_;  // if only some of a file's writes are wanted
   std::optional<Position> new_after_;  // in a span that repeats: the end of the last such tick

@@ -10,23 +10,20 @@ constexpr size_t kSeriesMax = 64;
 constexpr uint64_t kRunBytesMax = uint64_t{1} << 20;
 
 Status read_start(const SpanPtr& span, const BlockFilter& filter, ReadAhead::Part part) {
+  const ColdReach only_what_is_read(0);
   SpanReader reader(span);
   reader.seek(filter);
   WEIR_ASSIGN(const BlockInfo* block, reader.next_block());
   if (block == nullptr || part == ReadAhead::Part::index) return ok();
-  const uint64_t begin = block->offset;
-  uint64_t end = begin;
-  while (block != nullptr && block->offset < begin + kRunBytesMax) {
-    end = block->offset + block->size;
-    WEIR_ASSIGN(block, reader.next_block());
-  }
-  return span->read(begin, end - begin).status();
+  const uint64_t size = std::min(reader.wanted_until() - block->offset, kRunBytesMax);
+  return span->read(block->offset, size).status();
 }
 
 }  // namespace
 
 void ReadAhead::fetch(const Stored& stored, const Slice& slice, size_t choice, Part part) {
-  if (!stored.cold->store() || !may_hold(stored.header(), slice)) return;
+  if (!stored.cold->store() || !may_hold(stored.header(), slice) || is_ruled_out(stored, slice))
+    return;
   const auto first = slice.lineage_ids.begin() + static_cast<ptrdiff_t>(choice);
   const auto count =
       static_cast<ptrdiff_t>(std::min(slice.lineage_ids.size() - choice, kSeriesMax));

@@ -48,7 +48,14 @@ void ColdKeeper::set_leave(ColdLeave leave) {
 void ColdKeeper::advance() {
   if (making_blanks_ == 0) make_blanks();
   const std::shared_ptr<ColdStore>& cold = context_.options.cold;
-  if (!cold || !cold->outage().ok() || leave_.office.empty()) return;
+  if (!cold || !cold->outage().ok() || leave_.office.empty()) return unread_.clear();
+  if (!std::exchange(has_looked_for_maps_, true)) {
+    check_all_that([](const Stored& stub) { return TimeMap::is_needed(stub.header()); },
+                   ColdCheck::stub);
+  }
+  if (const uint64_t count = cold->failure_count(); std::exchange(failures_seen_, count) != count) {
+    check_all_that([](const Stored& stub) { return stub.cold->take_failure(); }, ColdCheck::ends);
+  }
   if (evicting_.is_free(now())) evict_next();
   if (checking_.is_free(now())) check_next();
   if (sweeping_.is_free(now()) && leave_.sweeps) sweep();
@@ -138,8 +145,17 @@ void ColdKeeper::check(EraPosition file, ColdCheck depth) {
   const std::pair job(Place(file.era, file.position), depth);
   const Tally& files = history_.ingesters()[file.era]->era().readable();
   if (faults_.contains(job.first) || to_check_.size() > files.cold_files) return;
-  if (depth == ColdCheck::ends) return to_check_.push_back(job);
+  if (depth != ColdCheck::whole) return to_check_.push_back(job);
   if (std::ranges::count(to_check_, job) == 0) to_check_.push_front(job);
+}
+
+void ColdKeeper::check_all_that(absl::FunctionRef<bool(const Stored&)> needs_it, ColdCheck depth) {
+  for (size_t era = 0; era < history_.ingesters().size(); ++era) {
+    for (const auto& [last, entry] : history_.ingesters()[era]->era().entries()) {
+      if (entry.stored.cold && needs_it(entry.stored) && !unread_.contains({era, last}))
+        check({era, last}, depth);
+    }
+  }
 }
 
 // Reads all objects in turn, since the scrub sees only their ends.
@@ -174,6 +190,7 @@ void ColdKeeper::check_next() {
   if (std::ranges::count(to_check_ | std::views::values, ColdCheck::whole) == 0) patrol();
   for (; !to_check_.empty() && stub_at(to_check_.front().first) == nullptr; to_check_.pop_front()) {
     faults_.erase(to_check_.front().first);
+    unread_.erase(to_check_.front().first);
   }
   if (to_check_.empty()) return;
   const Place place = to_check_.front().first;
@@ -190,17 +207,20 @@ void ColdKeeper::check_next() {
       [stub, depth, folder = ingester.folder(), office = leave_.office,
        stages = stages_of_floors(history_, place.first, stub)]() -> Result<Stored> {
         Status checked = check_object(stub, depth);
-        if (checked.ok()) return with_series_ahead(stub, *folder);
+        if (checked.ok()) return with_time_map(stub, *folder);
         if (!absl::IsDataLoss(checked)) return checked;
-        WEIR_TRY(check_is_the_store_of(stub.cold->object().key, *folder->cold_store()->objects(),
-                                       office));
+        const Status is_own = check_is_the_store_of(stub.cold->object().key,
+                                                    *folder->cold_store()->objects(), office);
+        if (!is_own.ok()) return refused("{}", message_of(is_own));
         Result<Stored> other = find_other_object(stub, *folder, office, stages);
         return other.ok() ? other : at(stub.cold->object().key, checked);
       },
       lifetime_.guard([=, this, &ingester, began = now()](const Result<Stored>& sound) {
         checking_.busy = false;
+        const bool has_read = depth != ColdCheck::stub;
+        if (has_read && (sound.ok() || absl::IsDataLoss(sound.status()))) unread_.erase(place);
         if (sound.ok()) {
-          if (faults_.erase(place) > 0)
+          if (has_read && faults_.erase(place) > 0)
             ingester.change([&](Era& era) { era.set_object_lost(stub, false); });
           if (sound->span != stub.span)
             ingester.change([&](Era& era) { era.replace_by_stub(stub, *sound); });
@@ -209,8 +229,7 @@ void ColdKeeper::check_next() {
           note_fault(place, stub, {sound.status(), depth});
           check_faults_at_ += kRestPerCheck * (now() - began);
         } else {
-          to_check_.emplace_back(place, depth);
-          checking_.rest_until = now() + kRestAfterFailure;
+          note_unread(place, depth, sound.status());
         }
         advance();
       }));
@@ -220,6 +239,16 @@ void ColdKeeper::note_fault(Place place, const Stored& stub, Fault fault) {
   if (!faults_.contains(place)) log::error("{}", message_of(fault.cause));
   faults_[place] = std::move(fault);
   history_.ingesters()[place.first]->change([&](Era& era) { era.set_object_lost(stub, true); });
+}
+
+// One failure may be chance, so the next try comes first. Later ones take their turn. Another
+// store in this one's place has an alarm of its own.
+void ColdKeeper::note_unread(Place place, ColdCheck depth, const Status& cause) {
+  const auto [unread, is_new] = unread_.try_emplace(place, Unread{now()});
+  unread->second.cause = cause;
+  unread->second.has_failed_again = !is_new && absl::IsUnavailable(cause);
+  to_check_.emplace(is_new ? to_check_.begin() : to_check_.end(), place, depth);
+  checking_.rest_until = now() + kRestAfterFailure;
 }
 
 void ColdKeeper::mend(const Stored& stub, std::shared_ptr<const File> copy, Range range,
@@ -325,6 +354,16 @@ std::vector<Alarm> ColdKeeper::alarms() const {
                      faults_.size(), source, message_of(faults_.begin()->second.cause)),
          "Run `weir cold put-back FOLDER`, with a backup of this office or of a second one. Or "
          "give the plant the resend code that `weir status` shows."});
+  }
+  const auto unread = std::ranges::find_if(unread_ | std::views::values, [this](const Unread& one) {
+    return one.has_failed_again && now() - one.since >= std::min(kAlarmAfter, context_.options.hot);
+  });
+  if (unread.base() != unread_.end()) {
+    alarms.push_back({"cold_unavailable",
+                      fmt::format("the cold store answers, but does not give some files of {}: {}",
+                                  source, message_of((*unread).cause)),
+                      "See whether they have been archived, or the office's key or the store's "
+                      "encryption key has changed. Queries that need them fail meanwhile."});
   }
   if (failed_sweeps_ > kFailedSweepsMax && context_.options.cold->outage().ok()) {
     alarms.push_back({"cold_delete_failed",

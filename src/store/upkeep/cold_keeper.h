@@ -55,15 +55,24 @@ class ColdKeeper {
     ColdCheck depth = ColdCheck::ends;
   };
 
+  // An object that the store does not give, though it answers otherwise.
+  struct Unread {
+    Duration since{};
+    Status cause;
+    bool has_failed_again = false;
+  };
+
   Duration now() const { return context_.runtime.now(); }
   Lane lane(std::string_view name) const;
   const Stored* stub_at(Place place) const;
   std::optional<Place> next_to_evict();
   void make_blanks();
   void evict_next();
+  void check_all_that(absl::FunctionRef<bool(const Stored&)> needs_it, ColdCheck depth);
   void patrol();
   void check_next();
   void note_fault(Place place, const Stored& stub, Fault fault);
+  void note_unread(Place place, ColdCheck depth, const Status& cause);
   void sweep();
   void delete_needless(std::shared_ptr<const ColdSweep> sweep);
   void end_sweep(const Status& outcome);
@@ -84,6 +93,9 @@ class ColdKeeper {
   std::deque<std::pair<Place, ColdCheck>> to_check_;
   std::map<Place, Fault> faults_;
   Duration check_faults_at_{};
+  bool has_looked_for_maps_ = false;
+  uint64_t failures_seen_ = 0;  // of the cold store's reads
+  std::map<Place, Unread> unread_;
   std::optional<std::pair<EraPosition, Duration>>
       patrolled_;  // the last file read in full, and when
 

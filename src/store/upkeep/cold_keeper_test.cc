@@ -426,6 +426,79 @@ TEST_F(ColdFiles, ARuleDownloadsNoMoreThanTheDiskCanSpareWhileNothingGoesBack) {
   EXPECT_LT(node.store->stats().cold_files, count);
 }
 
+TEST_F(ColdFiles, ObjectsThatAreListedButNotGivenRaiseAnAlarmAfterAReadOrAScrub) {
+  fill(node);
+  for (const bool by_a_read : {true, false}) {
+    node.options.scrub_period = by_a_read ? 168h : 20s;
+    start(node);
+    set_down(true);
+    if (by_a_read) EXPECT_TRUE(absl::IsUnavailable(read(node).status()));
+    world.scheduler.run_for(1min);
+    EXPECT_TRUE(node.alarmed("cold_unavailable"));
+    EXPECT_FALSE(node.alarmed("cold_damaged"));
+    set_down(false);
+    world.scheduler.run_for(10s);
+    EXPECT_FALSE(node.alarmed("cold_unavailable"));
+  }
+}
+
+TEST_F(ColdFiles, AScanFetchesLittleMoreThanItsOwnSeries) {
+  Tick tick{.closes_seal = true};
+  for (int series = 0; series < 8; ++series) {
+    for (int64_t row = 0; row < 100'000; ++row) {
+      tick.writes.push_back({fmt::format("large{}", series), chain.now_ns() - row,
+                             ValueType::integer, chain.random()});
+    }
+  }
+  const SeriesId first = chain.live.back()->header().series_after;
+  chain.add(std::move(tick));
+  const uint64_t bytes = chain.sealed.back()->size_bytes() / 8;
+  chain.add_seals(20);
+  fill(node);
+  for (const SeriesId series : {first, first + 3}) {
+    start(node);
+    const auto scan = node.store->snapshot()->scan({{series}});
+    size_t count = 0;
+    for (Rows rows; must(scan->next(rows));) count += rows.size();
+    EXPECT_EQ(count, 100'000);
+    EXPECT_GT(node.options.cold->fetched_bytes(), bytes * 9 / 10);
+    EXPECT_LT(node.options.cold->fetched_bytes(), bytes * 13 / 10);
+  }
+}
+
+TEST_F(ColdFiles, ThreadsThatWantTheSameBytesFetchThemOnce) {
+  const std::string bytes(4'000'000, 'x');
+  ASSERT_EQ(bucket->put_text("spans/large", bytes), ok());
+  std::mutex disk;  // the simulated one is for one thread
+  struct Locked final : ObjectStore {
+    Locked(ObjectStore& real, std::mutex& mutex) : real(real), mutex(mutex) {}
+    std::string url() const override { return ""; }
+    Status read_into(const std::string& key, uint64_t offset, char* out, size_t size) override {
+      const std::lock_guard lock(mutex);
+      return real.read_into(key, offset, out, size);
+    }
+    Status put(const std::string& /*key*/, const File& /*contents*/) override { return ok(); }
+    Result<std::vector<ObjectInfo>> list(const std::string& prefix) override {
+      return real.list(prefix);
+    }
+    Status remove(const std::string& /*key*/) override { return ok(); }
+
+    ObjectStore& real;
+    std::mutex& mutex;
+  };
+  const auto file = storage::ColdFile::afresh(std::make_shared<Locked>(*bucket, disk),
+                                              {"spans/large", bytes.size()});
+  std::vector<std::jthread> readers(8);
+  for (std::jthread& reader : readers) {
+    reader = std::jthread([&] {
+      for (size_t offset = 0; offset < bytes.size(); offset += 5000)
+        EXPECT_EQ(file->read(offset, 5000).value_or(""), bytes.substr(offset, 5000));
+    });
+  }
+  readers.clear();
+  EXPECT_EQ(file->store()->fetched_bytes(), bytes.size());
+}
+
 TEST_F(ColdFiles, ALongRunOfSmallReadsTakesFewRequests) {
   std::string bytes(20'000'000, '\0');
   std::ranges::generate(bytes, std::minstd_rand(1));

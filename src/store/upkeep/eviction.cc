@@ -60,8 +60,7 @@ Result<Stored> adopt(const ObjectInfo& object, const Stored& own, SegmentFolder&
   if (absl::IsDataLoss(checked)) return not_found("{}: {}", object.key, message_of(checked));
   WEIR_TRY(checked);
   WEIR_ASSIGN(Stub stub, Stub::of(**span, object.key, folder.is_partial()));
-  stub.ahead =
-      SeriesAhead::of((*span)->fingerprint() == own.span->fingerprint() ? own.span : *span);
+  stub.times = TimeMap::of((*span)->fingerprint() == own.span->fingerprint() ? own.span : *span);
   return folder.make_stub(own.range(), is_thinner ? name.thinned : own.file->name().thinned,
                           stub.encode());
 }
@@ -106,18 +105,20 @@ Result<Stored> evict(const Stored& file, SegmentFolder& folder, const std::strin
 }
 
 Status check_object(const Stored& stub, ColdCheck depth) {
+  if (depth == ColdCheck::stub) return ok();
   WEIR_ASSIGN(const SpanPtr span,
               Span::open(ColdFile::afresh(stub.cold->store()->objects(), stub.cold->object())));
   if (span->fingerprint() != stub.span->fingerprint()) return corrupt("it holds another span");
   return depth == ColdCheck::whole ? verify_bytes(*span) : ok();
 }
 
-Stored with_series_ahead(const Stored& stub, SegmentFolder& folder) {
-  if (!SeriesAhead::are_in(stub.header())) return stub;
+Stored with_time_map(const Stored& stub, SegmentFolder& folder) {
+  if (!TimeMap::is_needed(stub.header())) return stub;
   std::optional<Stub> record = Stub::read(*stub.file).value_or(std::nullopt);
-  if (!record || record->ahead) return stub;
-  record->ahead = SeriesAhead::of(stub.span);
-  if (!record->ahead) return stub;
+  if (!record || record->times) return stub;
+  record->ahead.reset();
+  record->times = TimeMap::of(stub.span);
+  if (!record->times) return stub;
   return folder.make_stub(stub.range(), stub.file->name().thinned, record->encode()).value_or(stub);
 }
 

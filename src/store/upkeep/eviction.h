@@ -16,13 +16,13 @@ namespace weir::storage {
 Result<Stored> evict(const Stored& file, SegmentFolder& folder, const std::string& office,
                      bool may_upload);
 
-enum class ColdCheck : uint8_t { ends, whole };
+enum class ColdCheck : uint8_t { stub, ends, whole };
 
 // `corrupt` if the stub's object is missing or damaged.
 Status check_object(const Stored& stub, ColdCheck depth);
 
-// A stub from before level 5 lacks its SeriesAhead. Gives a new one that has them, or else `stub`.
-Stored with_series_ahead(const Stored& stub, SegmentFolder& folder);
+// A stub from before level 6 lacks its TimeMap. Gives a new one that has it, or else `stub`.
+Stored with_time_map(const Stored& stub, SegmentFolder& folder);
 // `unavailable` unless this is a store that the writer of `key` or `office` has confirmed. A share
 // that is not mounted seems to have lost every object, and takes whatever it is given.
 Status check_is_the_store_of(const std::string& key, ObjectStore& objects,
