@@ -97,10 +97,14 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [The span codec](span-codec.md)
 - [The store](store.md)
 - [Compacting once](compaction.md)
+- [Settling: each file is made once](settling.md)
+- [Samples that are sent again, and many deletes](resent-rows.md)
 - [A start that reads one file](manifest.md)
 - [Nothing is erased by accident](erasing.md)
 - [Retention as a floor in the log](retention-in-the-log.md)
 - [The cold tier](cold-tier.md)
+- [The cold store, as buckets really behave](real-buckets.md)
+- [One wrong clock slows only its own series](wrong-clocks-in-files.md)
 - [Long answers and long aggregates](long-answers.md)
 - [Retiring series](retired-series.md)
 - [Rollups](rollups.md)

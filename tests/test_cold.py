@@ -1,5 +1,7 @@
 """The cold tier as docs/operate/cold.md describes it, in a real MinIO and in a shared folder."""
 
+import base64
+import random
 import re
 import shutil
 
@@ -113,6 +115,41 @@ def test_a_bucket_that_has_lost_its_files_gets_them_back_from_a_backup(
     assert all(span.exists() for span in lost)
     assert cluster.rows(OLD) == ROWS
     wait_until(lambda: not alarms(cluster), "the end of the alarms")
+
+
+def test_a_large_file_goes_in_parts_with_a_new_key_and_retention_frees_its_versions(
+    bucket, start_cluster
+):
+    enabled = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+    bucket.ask("PUT", "versioning=", enabled)
+    key_file = bucket.folder / "key"
+    right_key = key_file.read_text()
+    key_file.write_text("former\nsecret\n")
+    cluster = start_cluster(settings=SOON | bucket.settings)
+    plant, office = cluster.substations[0], cluster.office[0]
+    wait_until(lambda: "cold_unavailable" in alarms(cluster))
+    key_file.write_text(right_key)
+    confirm(cluster)
+
+    dice = random.Random(1)
+    texts = [f'"{base64.b64encode(dice.randbytes(30_000)).decode()}"' for _ in range(200)]
+    values = texts + [f"{dice.getrandbits(63)}i" for _ in range(450_000)]
+    plant.write("\n".join(f"noise v={value} {100 + time}" for time, value in enumerate(values)))
+    write_and_let_go_cold(cluster)
+    query = "SELECT count(*), sum(length(text_value)) FROM samples WHERE key = 'noise'"
+    assert list(map(int, cluster.rows(query)[0])) == [len(values), 200 * 40_000]
+
+    def versions():
+        return bucket.ask("GET", "prefix=history%2Fspans%2F&versions=")
+
+    # The tag of an object that came in parts ends in their count.
+    large = re.findall(r"<Key>([^<]*)</Key>(?:(?!<Key>).)*?-2&#34;</ETag>", versions())
+    assert large
+    for node in cluster.replicas():
+        node.restart("--set", "office.retention=3s")
+    wait_until(lambda: "has gone" in admin(office, "retention", "s01", "--confirm"))
+    while_writing(cluster, lambda: large[0] not in versions(), "the deletion of every version")
+    assert "version" not in admin(office, "cold", "status")
 
 
 def test_a_restored_office_deletes_nothing_that_others_name_until_they_let_go(

@@ -28,6 +28,8 @@ class ObjectStore {
   virtual Result<std::vector<ObjectInfo>> list(const std::string& prefix) = 0;
   // A missing object is fine.
   virtual Status remove(const std::string& key) = 0;
+  // An error if the store still has old versions of an object that was removed, and says why.
+  virtual Status check_frees_room() const { return ok(); }
 
   Result<std::string> get(const ObjectInfo& object);
   Status put_text(const std::string& key, std::string_view text);

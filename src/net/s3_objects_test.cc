@@ -15,9 +15,15 @@ class S3 : public testing::Test {
                  [this, handler = std::move(handler)](HttpRequest& request) {
                    return ++requests > 20 ? HttpResponse{.status = 403} : handler(request);
                  });
+    return open();
+  }
+  std::shared_ptr<ObjectStore> open() {
     const uint16_t port = *server.serve({.address = "127.0.0.1:0", .connections_max = 4});
-    return *s3_objects(
-        {"s3://weir", fmt::format("http://127.0.0.1:{}", port), "here", "id", "secret"});
+    return *s3_objects({.url = "s3://weir",
+                        .endpoint = fmt::format("http://127.0.0.1:{}", port),
+                        .region = "here",
+                        .key = [this] { return key; },
+                        .part_bytes = 4});
   }
 
   static HttpResponse page(const std::string& key, bool is_cut) {
@@ -26,6 +32,7 @@ class S3 : public testing::Test {
                                 is_cut, key)};
   }
 
+  S3Key key{"id", "secret"};
   std::atomic<int> requests = 0;
   HttpServer server{[](const std::string&) { return std::optional<Principal>(); }, 1000};
 };
@@ -58,6 +65,82 @@ TEST_F(S3, ACallThatIsThrottledOrTimesOutIsRepeated) {
     return {.body = "text"};
   });
   EXPECT_EQ(bucket->get({"a", 4}).value_or(""), "text");
+}
+
+TEST_F(S3, AnUploadHasItsChecksumAndEachRequestThePresentKey) {
+  const auto bucket = serve("PUT", "/weir/a", [](HttpRequest& request) {
+    const bool is_right = request.headers["content-md5"] == "HLJR7A1WjeapKbUgxK7Y0Q==" &&
+                          request.headers["authorization"].find("=new/") != std::string::npos &&
+                          request.headers["x-amz-security-token"] == "token";
+    return HttpResponse{.status = is_right ? 200 : 403};
+  });
+  EXPECT_TRUE(absl::IsUnavailable(bucket->put_text("a", "text")));
+  key = {"new", "other", "token"};
+  EXPECT_EQ(bucket->put_text("a", "text"), ok());
+}
+
+// The requests come one after the other.
+class S3InParts : public S3 {
+ protected:
+  S3InParts() {
+    server.route("POST", "/weir/a", Role::anyone, [this](HttpRequest& request) -> HttpResponse {
+      if (request.parameter("uploadId") != "u") {
+        note("begin");
+        return {.body =
+                    "<InitiateMultipartUploadResult><UploadId>u</UploadId>"
+                    "</InitiateMultipartUploadResult>"};
+      }
+      note("end");
+      return {.body = std::exchange(fails_at_the_end, false) ? "<Error/>"
+                                                             : "<CompleteMultipartUploadResult/>"};
+    });
+    server.route("PUT", "/weir/a", Role::anyone, [this](HttpRequest& request) -> HttpResponse {
+      const std::string part = request.parameter("partNumber");
+      note(part);
+      if (part == "3" && std::exchange(fails_at_the_third, false)) return {.status = 403};
+      return {.headers = {{"ETag", part}}};
+    });
+    server.route("DELETE", "/weir/a", Role::anyone, [this](HttpRequest&) {
+      note("abort");
+      return HttpResponse{.status = 204};
+    });
+  }
+
+  void note(std::string step) {
+    const std::lock_guard lock(mutex);
+    steps.push_back(std::move(step));
+  }
+
+  std::mutex mutex;
+  std::vector<std::string> steps;
+  bool fails_at_the_third = false;
+  bool fails_at_the_end = false;
+};
+
+TEST_F(S3InParts, AnUploadThatFailsGoesOnWithThePartsThatAreMissingOrDiffer) {
+  fails_at_the_third = true;
+  const auto bucket = open();
+  EXPECT_TRUE(absl::IsUnavailable(bucket->put_text("a", "1111222233334")));
+  EXPECT_EQ(bucket->put_text("a", "1111twos33334"), ok());
+  EXPECT_THAT(steps, testing::ElementsAre("begin", "1", "2", "3", "2", "3", "4", "end"));
+}
+
+TEST_F(S3InParts, AnErrorInsideASuccessfulAnswerFailsTheUpload) {
+  fails_at_the_end = true;
+  const auto bucket = open();
+  EXPECT_TRUE(absl::IsUnavailable(bucket->put_text("a", "11112")));
+  EXPECT_EQ(bucket->put_text("a", "11112"), ok());
+  EXPECT_THAT(steps,
+              testing::ElementsAre("begin", "1", "2", "end", "abort", "begin", "1", "2", "end"));
+}
+
+TEST_F(S3, ABucketThatDoesNotLetItsVersionsGoSaysSo) {
+  const auto bucket = serve("DELETE", "/weir/a", [](HttpRequest&) {
+    return HttpResponse{.status = 204, .headers = {{"x-amz-delete-marker", "true"}}};
+  });
+  EXPECT_EQ(bucket->check_frees_room(), ok());
+  EXPECT_EQ(bucket->remove("a"), ok());
+  EXPECT_THAT(message_of(bucket->check_frees_room()), testing::HasSubstr("keeps old versions"));
 }
 
 }  // namespace

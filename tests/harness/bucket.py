@@ -8,7 +8,7 @@ import shutil
 import subprocess
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from harness.node import Connection
@@ -41,15 +41,18 @@ class _Forwarder(http.server.BaseHTTPRequestHandler):
             answer = minio.getresponse()
             contents = answer.read()
         if not self.close_connection:
-            self.answer(answer.status, contents)
+            self.answer(answer.status, contents, answer.getheaders())
 
-    def answer(self, status: int, body: bytes) -> None:
+    def answer(self, status: int, body: bytes, headers: Sequence[tuple[str, str]] = ()) -> None:
         self.send_response_only(status)
+        for name, value in headers:
+            if name.lower() == "etag" or name.lower().startswith("x-amz-"):
+                self.send_header(name, value)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body)
 
-    do_GET = do_PUT = do_DELETE = forward
+    do_GET = do_PUT = do_POST = do_DELETE = forward
 
 
 class Bucket(http.server.ThreadingHTTPServer):
@@ -79,6 +82,15 @@ class Bucket(http.server.ThreadingHTTPServer):
 
     def handle_error(self, *_: object) -> None:
         """A node that is killed hangs up."""
+
+    def ask(self, method: str, query: str, body: str = "") -> str:
+        """A request for the bucket itself. Give the parameters in order, each with its `=`."""
+        command = ["curl", "-sSf", "--noproxy", "*", "-X", method, "-u", f"{KEY}:{SECRET}"]
+        command += ["--aws-sigv4", "aws:amz:us-east-1:s3"]
+        command += ["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+        command += ["-H", "Content-Type: text/xml", "--data-binary", body] if body else []
+        url = f"http://{self.minio_address}/weir?{query}"
+        return subprocess.run([*command, url], capture_output=True, text=True, check=True).stdout
 
     def spans(self) -> list[Path]:
         """MinIO keeps each object as a folder."""

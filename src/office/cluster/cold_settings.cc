@@ -23,6 +23,24 @@ const Text kKeyFile{"office.cold_key_file", "",
 const Text kAuthority{"office.cold_authority", "",
                       "The certificate of whoever signed the server's. By default, the system's."};
 
+// It is read for each request, so the key can change while the node runs.
+Result<S3Key> read_key(const std::string& path, const std::string& where) {
+  Result<std::string> text = path.empty() ? std::string() : read_file(posix_file_system(), path);
+  WEIR_TRY(at(where, text.status()));
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  if (text->starts_with(kByteOrderMark)) text->erase(0, kByteOrderMark.size());
+  std::vector<std::string> words =
+      absl::StrSplit(*text, absl::ByAnyChar(" \t\r\n"), absl::SkipEmpty());
+  if (words.size() != 2 && words.size() != 3) {
+    return invalid(
+        "{}: must name a file with only the access key, on a second line its secret, and on a "
+        "third any session token",
+        where);
+  }
+  words.resize(3);
+  return S3Key{words[0], words[1], words[2]};
+}
+
 Result<std::shared_ptr<ObjectStore>> read_bucket(const Settings& settings) {
   S3Options s3{.url = settings.get(kCold),
                .endpoint = settings.get(kEndpoint),
@@ -32,20 +50,8 @@ Result<std::shared_ptr<ObjectStore>> read_bucket(const Settings& settings) {
     return invalid("{}: must name the bucket's server, as https://HOST:PORT",
                    settings.where(kEndpoint.key()));
   }
-  const std::string where = settings.where(kKeyFile.key());
-  const std::string path = settings.path(kKeyFile);
-  Result<std::string> text = path.empty() ? std::string() : read_file(posix_file_system(), path);
-  WEIR_TRY(at(where, text.status()));
-  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-  if (text->starts_with(kByteOrderMark)) text->erase(0, kByteOrderMark.size());
-  const std::vector<std::string> words =
-      absl::StrSplit(*text, absl::ByAnyChar(" \t\r\n"), absl::SkipEmpty());
-  if (words.size() != 2) {
-    return invalid(
-        "{}: must name a file with only the access key and, on a second line, its secret", where);
-  }
-  s3.key_id = words[0];
-  s3.secret = words[1];
+  s3.key = std::bind_front(read_key, settings.path(kKeyFile), settings.where(kKeyFile.key()));
+  WEIR_TRY(s3.key().status());
   Result<std::shared_ptr<ObjectStore>> bucket = s3_objects(std::move(s3));
   WEIR_TRY(at(settings.where(kCold.key()), bucket.status()));
   return bucket;

@@ -35,6 +35,11 @@ Result<std::set<std::string>> words_of(ObjectStore& objects, const std::string& 
   return words;
 }
 
+std::string remark_on_room(const ObjectStore& objects) {
+  const Status freed = objects.check_frees_room();
+  return freed.ok() ? "" : "\n" + message_of(freed);
+}
+
 // A store that was lost has lost the former office's notes too, and nobody could release that.
 Status note_writer_of(const std::string& key, ObjectStore& objects, const std::string& office) {
   const std::string writer = ObjectName::parse(key).value_or(ObjectName{office}).office;
@@ -52,6 +57,7 @@ Result<std::string> ColdCommands::status() const {
                                  words.contains(kConfirmedWord)
                                      ? "The store is confirmed."
                                      : "The store is not confirmed, so no file goes there.");
+  text += remark_on_room(*objects);
   WEIR_ASSIGN(const auto others, others_in(*objects, office));
   if (!others.empty()) text += "\nIt deletes no file that these have written or still need:";
   for (const auto& [name, description] : others)
@@ -63,6 +69,7 @@ Result<std::string> ColdCommands::confirm(bool is_redundant) const {
   // This says why, if the store takes nothing.
   WEIR_TRY(objects->put_text(office_note(office, "trial"), "A trial.\n"));
   WEIR_TRY(objects->remove(office_note(office, "trial")));
+  const std::string remark = remark_on_room(*objects);
   std::vector<NodeName> unseen = nodes;
   const auto has_all = [&](const std::set<NodeName>& alive) {
     std::erase_if(unseen, [&](const NodeName& node) { return alive.contains(node); });
@@ -83,7 +90,7 @@ Result<std::string> ColdCommands::confirm(bool is_redundant) const {
   WEIR_TRY(objects->remove(office_note(office, kReleasedWord)));
   WEIR_TRY(objects->put_text(office_note(office, kConfirmedWord), description));
   WEIR_TRY(objects->remove(office_note(office, kFormerWord)));
-  return fmt::format("Old files now go to {}.", objects->url());
+  return fmt::format("Old files now go to {}.{}", objects->url(), remark);
 }
 
 Result<std::string> ColdCommands::release(const std::string& holder, bool confirmed) const {

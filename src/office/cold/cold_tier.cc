@@ -12,7 +12,8 @@ constexpr Duration kAlarmAfter = 5s;
 
 struct Sight {
   bool is_confirmed = false;
-  std::optional<NodeNote> note;  // as it was found; empty unless it has been renewed since
+  std::optional<NodeNote> note;  // as it was found
+  Status renewal;
 };
 
 // Renews this node's note. An office that runs is not gone for good, whatever was said of it.
@@ -32,10 +33,14 @@ Result<Sight> look_at(ObjectStore& objects, const std::string& name, const NodeN
       objects.remove(note.key).IgnoreError();
     }
     if (note.key != own) continue;
-    if (const auto text = objects.get(note); text.ok()) sight.note = NodeNote::parse(*text);
+    const Result<std::string> text = objects.get(note);
+    // A store may list objects that it cannot give.
+    if (absl::IsUnavailable(text.status())) return text.status();
+    if (text.ok()) sight.note = NodeNote::parse(*text);
   }
-  // A store that takes no note can still be read. It cannot be confirmed.
-  if (!objects.put_text(own, next.text()).ok()) sight.note.reset();
+  // A store that takes no note can still be read, and emptied: while the note is this process's, no
+  // copy of the node has written since, and none can believe itself alone.
+  sight.renewal = objects.put_text(own, next.text());
   return sight;
 }
 
@@ -112,6 +117,8 @@ void ColdTier::probe() {
             sight.ok() ? std::nullopt : std::optional(failing_since_.value_or(runtime_.now()));
         if (!sight.ok()) return;
         confirmation_ = {name, sight->is_confirmed};
+        if (sight->renewal.ok() || renewal_.ok()) renewed_at_ = began;
+        renewal_ = sight->renewal;
         if (sight->note) twins_.observe(*sight->note, began);
         if (sight->is_confirmed) probe_at_ = began + note_.renewed_every;
       });
@@ -162,6 +169,15 @@ std::vector<Alarm> ColdTier::alarms() const {
          fmt::format("a copy of this office, with the same addresses, is using {} too",
                      objects()->url()),
          "Stop the copy, or give it other addresses. Until then neither deletes a file there."}};
+  }
+  if (confirmation_ == std::pair(name(), true) && !renewal_.ok() && !is_sole_owner_ &&
+      runtime_.now() - renewed_at_ >= 2 * NodeNote{}.patience()) {
+    return {{"cold_delete_failed",
+             "this node has written nothing to the cold store since its start, and so cannot tell "
+             "that no copy of the office runs: " +
+                 message_of(renewal_),
+             "Make a little room in the store, or let the office's key write there. Expired files "
+             "may stay there meanwhile."}};
   }
   if (confirmation_ != std::pair(name(), false)) return {};
   return {{"cold_unconfirmed",

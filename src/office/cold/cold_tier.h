@@ -53,6 +53,8 @@ class ColdTier {
   std::optional<Duration> probing_since_;
   std::optional<Duration> failing_since_;
   std::optional<std::pair<std::string, bool>> confirmation_;  // a name, and whether it has one
+  Status renewal_;                                            // of the note, lately
+  Duration renewed_at_{};                                     // or since when that has failed
   bool has_cold_files_ = false;
 };
 

@@ -154,6 +154,32 @@ TEST_F(ExpiringColdTierTest, NothingIsDeletedWhileACopyWithTheSameAddressesRuns)
   EXPECT_TRUE(world.eventually([&] { return !share.open(before[0], OpenMode::read).ok(); }, 4min));
 }
 
+TEST_F(ExpiringColdTierTest, AFullStoreIsStillEmptied) {
+  const std::string oldest = objects().front();
+  share.faults.full_under = "/share";
+  EXPECT_TRUE(world.eventually([&] { return !share.image().contains(oldest); }, 2min));
+}
+
+TEST_F(ExpiringColdTierTest, ANodeThatStartsBesideAFullStoreSaysThatItCannotEmptyIt) {
+  share.faults.full_under = "/share";
+  world.crash("o1");
+  world.start("o1");
+  const auto has_alarm = [&] {
+    return std::ranges::count(world.office("o1").cold().alarms(), "cold_delete_failed",
+                              &Alarm::code) > 0;
+  };
+  EXPECT_TRUE(world.eventually(has_alarm, 2min));
+  share.faults.full_under.reset();
+  EXPECT_TRUE(world.eventually([&] { return !has_alarm(); }));
+}
+
+TEST_F(ColdTierTest, AStoreThatListsButGivesNothingIsUnavailable) {
+  share.faults.read_fails = [](const std::string&, auto /*offset*/) { return true; };
+  world.run_for(10s);
+  EXPECT_THAT(world.office("o1").cold().alarms(),
+              Contains(testing::Field(&Alarm::code, "cold_unavailable")));
+}
+
 TEST_F(ColdTierTest, AnUnmountedShareFailsABackupAndIsNoDamage) {
   unmounted = {"o1", "o2", "o3"};
   without_cold = true;
