@@ -128,3 +128,26 @@ The last three chains each had a replica with 17 or 31% withheld, though others 
 
 Three questions need separate machines. Do [riders in step](riders-in-step.md) and third copies that yield shorten the last 15 s? Does a port take more when it sends nothing, which decides whether third copies cost a node its intake?
 And what do two slow office machines and a slow site cost, beside the transfer?
+
+One run of commit 0bef2fb4, on 35 other machines, **took 107 s**. All 60.8 billion rows were equal, and no query was refused.
+
+| Seconds until | Half of the chains | 90% | The last |
+|---|---|---|---|
+| the link has carried a backlog's bytes | 78 | 82 | 88 |
+| half is solved | 64 | 66 | 74 |
+| 85% is solved | 85 | 90 | 97 |
+| 99% is solved | 87 | 92 | 99 |
+| 99% has left the gateway | 91 | 99 | 103 |
+| **the chain is current** | **97** | **103** | **107** |
+| all replicas have it | 114 | 129 | 130 |
+
+| Up to the 90% | Weir computes | Sending, and other programs | Waiting for a disk | Withheld by the host | Idle | Network, MB/s | Disk, MB/s |
+|---|---|---|---|---|---|---|---|
+| Sites | 29% | 6% | 1% | 3%, at most 24 | 61% | 102 out | 133 |
+| Office | 23% | 16% | 0% | 5%, at most 22 | 55% | 169 in, 114 out | 169 |
+
+- **The two changes gained nothing that one run can show.** These machines were slower: the office took 29.6 CPU-s a GB and a gateway 13.1. Third copies came 20 s later, as they now wait.
+- **The last two chains were last because of their sites,** which had 12% and 24% of their time withheld. Their links carried a backlog's bytes only after 82 and 88 s. The other twelve were current after 92 to 99 s.
+- **What a node sends costs it as much intake.** Bare TCP into a machine that sent nothing ran at 281 to 600 MB/s, with a median of 435. While each also sent, it ran at 140 to 401, with a median of 235.
+- **These 21 machines are harsher than the six servers that they stand for.** 28 replicas must be whole before all chains are current, so at least seven machines must each take two backlogs. With half of each unsolved at 64 s, that takes until 99 s at 280 MB/s.
+  Six servers with 1,150 MB/s would need until 86 s.
