@@ -32,7 +32,7 @@ Status apply(const ChainEdit& edit, Chains& chains) {
 
 Status apply(const Edit& edit, Board& draft) {
   if (edit.directory_entry) {
-    Directory directory{draft.directory->version + 1};
+    Directory directory{std::max(draft.directory->version + 1, edit.directory_version)};
     if (!edit.is_whole_directory) directory.entries = draft.directory->entries;
     directory.entries.push_back(edit.directory_entry);
     draft.directory = std::make_shared<const Directory>(std::move(directory));

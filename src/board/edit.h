@@ -20,6 +20,7 @@ struct Edit {
   bool is_whole_directory = false;
   std::optional<Members> members;  // all of them. Their boot ids are ignored
   std::vector<ChainEdit> chains;
+  uint64_t directory_version = 0;  // of a whole directory that skips some
 };
 
 // Leaves `draft` half changed if the edit is `invalid`.

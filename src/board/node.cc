@@ -25,9 +25,14 @@ Node::Node(Environment environment, Options options)
       timer_(runtime_) {}
 
 Result<std::unique_ptr<Node>> Node::open(Environment environment, Options options) {
-  std::unique_ptr<Node> node(new Node(environment, std::move(options)));
-  WEIR_ASSIGN(node->found_, node->storage_.open(!node->options_.is_alone));
+  auto node = std::make_unique<Node>(environment, std::move(options));
+  WEIR_TRY(node->load());
   return node;
+}
+
+Status Node::load() {
+  WEIR_ASSIGN(found_, storage_.open(!options_.is_alone));
+  return ok();
 }
 
 // A machine that is reverted twice to one snapshot draws the same numbers, but not at the same
@@ -41,6 +46,8 @@ void Node::start(const std::optional<Seed>& seed, Listener listener) {
   Kept kept = found_;
   if (seed && kept.board->id.term == Term{}) kept.board = board_of(*seed);
   core_.emplace(environment_.transport.self(), draw_boot(), kept, options_.timing, runtime_.now());
+  for (auto& [chain, report] : std::exchange(early_reports_, {}))
+    core_->report(chain, std::move(report));
   listener_ = std::move(listener);
   environment_.transport.listen(kChannel, [this](const NodeName& from, const std::string& bytes) {
     Result<Envelope> envelope = decode_envelope(bytes);
@@ -56,22 +63,26 @@ void Node::pass_barrier(Callback<Result<BoardPtr>> done) {
 }
 
 void Node::report(const std::string& chain, Report report) {
+  if (!core_) return void(early_reports_[chain] = std::move(report));
   core_->report(chain, std::move(report));
   turn_soon();
 }
 
 void Node::withdraw(const std::string& chain) {
+  if (!core_) return void(early_reports_.erase(chain));
   core_->withdraw(chain);
   turn_soon();
 }
 
 void Node::edit(Planner planner, Callback<Result<BoardPtr>> done) {
+  if (!core_) return done(unavailable("this node has yet to join the office"));
   if (edits_.size() >= kEditsMax) return done(unavailable("too many changes are waiting"));
   edits_.push_back({std::move(planner), std::move(done)});
   turn_soon();
 }
 
 void Node::doubt_disk() {
+  if (!core_) return;
   core_->doubt(draw_boot(), runtime_.now());
   turn_soon();
 }
@@ -79,6 +90,7 @@ void Node::doubt_disk() {
 void Node::set_ailing(bool is_ailing) { is_ailing_ = is_ailing; }
 
 bool Node::prepare_to_stop() {
+  if (!core_) return true;
   core_->prepare_to_stop();
   turn_soon();
   const Keepers& keepers = core_->best()->keepers();
@@ -94,6 +106,7 @@ void Node::override_quorum(Nodes survivors) {
 }
 
 Node::State Node::state() const {
+  if (!core_) return {};
   State state{core_->keeper().is_open(), core_->desk() != nullptr && core_->desk()->is_in_office(),
               core_->hears_clerk(runtime_.now()), disk_};
   for (const auto& [node, heard_at] : core_->strangers()) {

@@ -45,11 +45,14 @@ class Node {
 
   // Blocks on the disk. From any thread.
   static Result<std::unique_ptr<Node>> open(Environment environment, Options options);
+  // The same in two steps, for an owner whose other parts refer to the node.
+  Node(Environment environment, Options options);
+  Status load();
 
   // What `open` has found. It may be old, or never have been settled.
   const BoardPtr& found() const { return found_.board; }
-  // The node takes no part before this, and only the methods for any thread may be called. `seed`
-  // counts only if it has no board from a clerk.
+  // The node takes no part before this: barriers wait, and `override_quorum` may not be called.
+  // `seed` counts only if it has no board from a clerk.
   void start(const std::optional<Seed>& seed, Listener listener);
 
   // From any thread that holds no lock which a task takes. `done` runs on the loop, and must be
@@ -61,8 +64,8 @@ class Node {
   BoardPtr latest() const { return latest_.load(); }
 
   // Call it when the replica has synced more, has applied a ruling or has become whole. Call it
-  // also
-  // when the board gets a `point` or `asked` that the last report omits, or a point that it lacks.
+  // also when the board gets a `point` or `asked` that the last report omits, or a point that it
+  // lacks.
   void report(const std::string& chain, Report report);
   // The replica has closed. Its last report must not count for a later one on this node.
   void withdraw(const std::string& chain);
@@ -92,8 +95,6 @@ class Node {
     std::optional<BoardId> proposed;
   };
 
-  Node(Environment environment, Options options);
-
   uint64_t draw_boot();
 
   void turn();
@@ -110,6 +111,7 @@ class Node {
   Storage storage_;  // on its lane, once the node has started
   Kept found_;
   std::optional<Core> core_;
+  std::map<std::string, Report> early_reports_;  // until it starts
   Listener listener_;
   BoardPtr told_ = blank_board();
   std::atomic<BoardPtr> latest_{blank_board()};

@@ -45,6 +45,7 @@ Result<std::unique_ptr<Office>> Office::open(Environment environment, OfficeOpti
   WEIR_TRY(environment.fs.make_folder(options.data_folder));
   WEIR_ASSIGN(DirectoryCopy::Opened opened, DirectoryCopy::open(environment, options));
   std::unique_ptr<Office> office(new Office(environment, std::move(options), std::move(opened)));
+  WEIR_TRY(office->board_.load());
   office->directory_changed();
   environment.runtime.post(
       [node = office.get(), unaudited = load_unaudited(environment.fs, office->options_.data_folder)
@@ -67,18 +68,21 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
       calls_({environment.runtime, environment.fs, stamped_}, "office"),
       addresses_(environment, options_),
       room_(environment.fs, options_.data_folder + "/reserve"),
+      board_({environment.runtime, room_, stamped_}, options_, directory_),
       seat_(self(), boot_, calls_, directory_.get(), std::bind_front(&Office::make_log, this)),
       roll_call_(environment, calls_, directory_, roster_),
       witness_(environment, calls_, directory_.get(), roster_),
       attester_(environment, calls_, directory_.get()),
       paths_(environment, directory_.get(), roster_),
       door_calls_(environment),
-      replicas_({environment, calls_, exchange_, roll_call_, attester_, door_calls_.port},
-                door_calls_, options_, directory_.get(), roster_),
+      replicas_(
+          {environment, calls_, exchange_, roll_call_, attester_, board_.node(), door_calls_.port},
+          door_calls_, options_, directory_.get(), roster_),
       door_(environment, door_calls_, directory_.get(), roster_),
       intake_(environment, options_, roster_, door_, door_calls_.port.fetcher(),
               std::bind_front(&ReplicaSet::send_old_export, &replicas_)),
       disk_(environment, options_.data_folder, room_) {
+  board_.watch(std::bind_front(&ReplicaSet::follow, &replicas_));
   environment.transport.shut_out_copies(kReportChannel);
   environment.transport.listen(kReportChannel,
                                std::bind_front(&Office::receive_report, this, true));
@@ -126,6 +130,7 @@ void Office::tick() {
   directory_.tick();
   roll_call_.advance();
   seat_.tick(directory_.is_current());
+  board_.tick();
   if (ticks_ % kTicksPerDiskCheck == 0) disk_.check();
   if (++ticks_ % kTicksPerSurvey == 0) chain_watch_.add_to_history(now);
 }
@@ -165,6 +170,12 @@ void Office::directory_changed() {
   replicas_.adopt();
   if (directory_listener_) directory_listener_(directory());
   roll_call_.advance();
+  board_.adopt();
+}
+
+bool Office::prepare_to_stop() {
+  const bool may_stop = board_.node().prepare_to_stop();
+  return (seat_.log() == nullptr || seat_.log()->prepare_to_stop()) && may_stop;
 }
 
 // After a mere restart, each gate is still to hear the witness or was passed without it. Only the
@@ -177,10 +188,12 @@ void Office::close_gates(const NodeName& witness, bool may_have_restarted) {
                  witness);
     if (log != nullptr) log->doubt_disk();
     roll_call_.doubt_self();
+    board_.node().doubt_disk();
     return replicas_.close_gates();
   }
   if (log != nullptr && log->has_heard_enough() && directory().seat_of(witness)) log->doubt_disk();
   if (roll_call_.state().vouched_for) roll_call_.doubt_self();
+  if (board_.node().state().is_open) board_.node().doubt_disk();
   for (const auto& [source, record] : directory().sources) {
     Replica* replica = record.placement.is_replica(witness) ? replicas_.find(source) : nullptr;
     if (replica != nullptr && replica->report().passed_gate) replica->doubt_disk();

@@ -20,6 +20,7 @@
 #include "office/cluster/stamped_transport.h"
 #include "office/cluster/zones.h"
 #include "office/cold/cold_tier.h"
+#include "office/control/office_board.h"
 #include "office/control/seat.h"
 #include "office/door/office_door.h"
 #include "office/intake/intake.h"
@@ -68,6 +69,10 @@ class Office final : public Sources {
   void hurry_confirmation(uint64_t number, const DirectoryStates& heard) override {
     roll_call_.hurry(number, heard);
   }
+  // From any thread.
+  void pass_barrier(Callback<Result<board::BoardPtr>> done) {
+    board_.pass_barrier(std::move(done));
+  }
   // Succeeds once the directory's listener has had each revocation that those voices know of.
   void confirm_tokens(RollCall::Voices voices, Callback<Status> done) {
     roll_call_.confirm(voices, std::move(done));
@@ -95,7 +100,7 @@ class Office final : public Sources {
     return survey_rollout(directory(), roster_, depth);
   }
   // As Host::on_stop.
-  bool prepare_to_stop() { return seat_.log() == nullptr || seat_.log()->prepare_to_stop(); }
+  bool prepare_to_stop();
 
   // For the simulator. They stand with the class Replica.
   void check_invariants() const;
@@ -107,6 +112,8 @@ class Office final : public Sources {
   void report(Metrics& metrics) const;
 
   const Directory& directory() const { return directory_.get(); }
+  OfficeBoard& board() { return board_; }
+  const OfficeBoard& board() const { return board_; }
   const ColdTier& cold() const { return cold_; }
   // Null unless this node holds the chain.
   Replica* replica(const std::string& source) const { return replicas_.find(source); }
@@ -153,6 +160,7 @@ class Office final : public Sources {
   std::atomic<Locations> published_;
   std::function<void(const Directory&)> directory_listener_;
   ReservedRoom room_;
+  OfficeBoard board_;
   Seat seat_;
   RollCall roll_call_;
   Witness witness_;

@@ -85,6 +85,21 @@ Result<board::Edit> edit_of(Patch patch, const Directory& directory, const board
   return edit;
 }
 
+Result<board::Edit> edit_to(Directory next, const Directory& directory, const board::Board& last) {
+  if (next.version <= last.directory->version) return unavailable("another change came first");
+  board::Edit edit{
+      .is_whole_directory = true, .members = members_of(next), .directory_version = next.version};
+  for (auto& [name, source] : next.sources) {
+    const auto before = directory.sources.find(name);
+    WEIR_ASSIGN(
+        edit.chains.emplace_back(),
+        edit_chain(name, source, before == directory.sources.end() ? nullptr : &before->second,
+                   last.chains.find(name)));
+  }
+  edit.directory_entry = share(encode_entry(std::move(next)));
+  return edit;
+}
+
 Result<bool> BoardDirectory::follow(const board::Board& settled) {
   const std::vector<SharedBytes>& entries = settled.directory->entries;
   auto [own, next] = std::ranges::mismatch(entries_, entries,

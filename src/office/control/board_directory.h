@@ -18,6 +18,9 @@ board::Seed seed_of(const Directory& directory);
 Result<board::Edit> edit_of(Patch patch, const Directory& directory, const board::Board& last,
                             uint64_t patch_bytes_max);
 
+// The edit that takes `last`, whose directory is `directory`, to the later directory `next`.
+Result<board::Edit> edit_to(Directory next, const Directory& directory, const board::Board& last);
+
 // Follows settled boards, at the cost of what is new in each.
 class BoardDirectory {
  public:

@@ -2,6 +2,7 @@
 // each applies what reaches it, and takes what it missed from the others.
 #pragma once
 
+#include "board/node.h"
 #include "office/cluster/directory.h"
 #include "office/cluster/options.h"
 #include "office/cluster/roll_call.h"
@@ -50,6 +51,7 @@ class Replica final : QuorumRead::Reader {
     SpanExchange& exchange;
     const RollCall& roll_call;
     Attester& attester;
+    board::Node& board;
     transfer::Port& port;
   };
 

@@ -217,6 +217,8 @@ void ReplicaSet::hear_of(const std::string& source) {
   if (slot != slots_.end() && slot->second.replica) tell_of_peers(source, slot->second);
 }
 
+void ReplicaSet::follow(const board::Board& /*before*/, const board::Board& /*settled*/) {}
+
 void ReplicaSet::adopt() {
   if (directory_.version > 0) strays_ = {options_, directory_};
   for (const auto& [source, record] : directory_.sources) slots_.try_emplace(source);

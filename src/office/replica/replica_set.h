@@ -26,6 +26,8 @@ class ReplicaSet {
   // Call it when the roster has had a report of a peer's copy.
   void hear_of(const std::string& source);
   void close_gates();
+  // As board::Node::Listener.
+  void follow(const board::Board& before, const board::Board& settled);
 
   // To the replica on any node.
   void send_old_export(const NodeName& to, const OldExport& file,
