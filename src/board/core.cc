@@ -212,7 +212,7 @@ void Core::take(const NodeName& from, const Behind& behind) {
 void Core::take(const NodeName& from, const Ask& ask) {
   if (ask.settled > keeper_.settled()->id) learn(find(ask.settled));
   if (from != self_) shelf_.update(from, ask.settled, turn_);
-  if (const std::optional<BoardId> shown = keeper_.shown()) {
+  if (const std::optional<BoardId> shown = keeper_.shown(); shown && !withholds_) {
     turn_.send(from, Shown{ask.passage, *shown});
   }
 }

@@ -30,6 +30,7 @@ class Core {
   void doubt(uint64_t boot, Duration now);
   void force(Nodes survivors, Duration now);
   void set_unfit(bool is_unfit) { is_unfit_ = is_unfit; }
+  void set_withholding(bool withholds) { withholds_ = withholds; }
   void prepare_to_stop();
 
   const Keeper& keeper() const { return keeper_; }
@@ -107,6 +108,7 @@ class Core {
   uint64_t draws_ = 0;
   uint64_t own_passage_ = 0;
   bool is_unfit_ = false;
+  bool withholds_ = false;
   bool is_stopping_ = false;
 };
 

@@ -78,6 +78,8 @@ class Node {
   void doubt_disk();
   // An unfit node is replaced as keeper, and as clerk. A failing disk makes it so by itself.
   void set_ailing(bool is_ailing);
+  // Meanwhile this keeper answers no barrier, since it knows of something that no board has yet.
+  void set_withholding(bool withholds) { withholds_ = withholds; }
   // Hands over what the office could miss. Call it until it is true, or for a few seconds.
   bool prepare_to_stop();
   // An operator's way out of the loss of a quorum: this node takes over from the highest board that
@@ -124,6 +126,7 @@ class Node {
   Duration write_at_ = kLongAgo;
   Status disk_;
   bool is_ailing_ = false;
+  bool withholds_ = false;
   bool is_turning_ = false;
   bool turns_again_ = false;
 };

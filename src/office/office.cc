@@ -286,8 +286,7 @@ void Office::send_report() {
 void Office::send_to(const std::set<NodeName>& due) {
   if (due.empty()) return;
   const auto own = nodes_.find(self());
-  ReportMessage message{*roster_.last_report_of(self()),
-                        directory_.report(roll_call_.state().vouched_for),
+  ReportMessage message{*roster_.last_report_of(self()), directory_.report(),
                         own == nodes_.end() ? NodeRecord{} : own->second};
   for (const NodeName& node : due) {
     message.echo = roster_.echo_for(node);

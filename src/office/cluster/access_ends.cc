@@ -56,6 +56,31 @@ Access unnoted_ends(const Directory& directory, const Access& earlier) {
   return ends;
 }
 
+void complete_access(Patch& patch, const Directory& directory) {
+  for (const auto& [name, source] : patch.sources) {
+    const auto before = directory.sources.find(name);
+    patch.access.keys.merge(directory.access.fates_after(
+        name, before == directory.sources.end() ? std::vector<std::string>{} : before->second.keys,
+        source.keys));
+  }
+  if (patch.access.tokens.empty() && patch.access.keys.empty()) return;
+  patch.access.raise_counts_to(directory.access.list_count());
+  Directory next = directory;
+  apply(patch, next);
+  for (auto& [name, end] : unnoted_ends(next).keys) {
+    const auto noted = next.access.keys.find(name);
+    if (noted == next.access.keys.end() || noted->second.changes < end.changes)
+      patch.access.keys[name] = std::move(end);
+  }
+}
+
+std::optional<Patch> unrecorded_access(const Directory& known, const Directory& agreed) {
+  Access merged = agreed.access;
+  merged.merge(known.access);
+  if (merged.digest() == agreed.access.digest()) return std::nullopt;
+  return Patch{.based_on = agreed.version, .access = std::move(merged)};
+}
+
 std::vector<KeyId> ended_keys(const Directory& directory) {
   std::vector<KeyId> ids;
   const Access unnoted = unnoted_ends(directory);

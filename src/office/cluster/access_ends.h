@@ -12,6 +12,12 @@ namespace weir::office {
 // it once had.
 Access unnoted_ends(const Directory& directory, const Access& earlier = {});
 
+// Adds to a patch of `directory` all that follows from its changes to tokens and keys.
+void complete_access(Patch& patch, const Directory& directory);
+
+// The patch that gives `agreed` what `known` has beyond it, of tokens and keys. Empty if nothing.
+std::optional<Patch> unrecorded_access(const Directory& known, const Directory& agreed);
+
 // The keys, of any source, that a command has ever revoked or retired.
 std::vector<KeyId> ended_keys(const Directory& directory);
 

@@ -6,7 +6,6 @@
 #include "office/cluster/access_ends.h"
 #include "office/cluster/directory_file.h"
 #include "office/cluster/growth.h"
-#include "office/cluster/quorum.h"
 #include "store/disk/spare_files.h"
 
 namespace weir::office {
@@ -32,7 +31,7 @@ DirectoryCopy::DirectoryCopy(Environment environment, const OfficeOptions& optio
     const auto received = tagged::decode<Directory>(message);
     if (!received.ok()) return;
     if (!unread_.ok()) offered_by_.insert(from);
-    offer(*received);
+    take(*received, peers_.kinship_with(from) == Kinship::parted ? Origin::rival : Origin::peer);
   });
 }
 
@@ -59,7 +58,7 @@ void DirectoryCopy::mend_unread() {
            copy->pedigree.version <= newest_.version &&
            (offered_by_.contains(node) || copy->access_digest == newest_.access.digest());
   };
-  if (is_quorum(newest_.electorate(), has_told)) {
+  if (is_quorum(has_told)) {
     log::warning("{}. Its contents have come from the other nodes", message_of(unread_));
     unread_ = ok();
     must_save_ = true;
@@ -78,10 +77,33 @@ void DirectoryCopy::mend_unread() {
       });
 }
 
-void DirectoryCopy::offer(const Directory& directory) {
+void DirectoryCopy::note_board(const board::Board& found) {
+  office_ = found.roster->office;
+  if (found.is_founded()) keepers_ = found.keepers();
+  peers_.join(office_);
+}
+
+void DirectoryCopy::follow(const board::Board& settled, const Directory& agreed) {
+  note_board(settled);
+  has_followed_ = true;
+  take(agreed, Origin::board);
+  is_recorded_ = is_recorded_ || !unrecorded_access(newest_, agreed);
+}
+
+void DirectoryCopy::take(const Directory& directory, Origin origin) {
   const Kinship kinship = kinship_of(directory, newest_);
   if (kinship == Kinship::foreign) return;
-  const bool newer = kinship == Kinship::kin && directory.version > newest_.version;
+  // Two restores may have made different things of one backup.
+  const auto is_twin = [&] {
+    Directory twin = directory;
+    twin.merge_access(newest_.access);
+    return tagged::encode(twin) != tagged::encode(newest_);
+  };
+  const bool newer =
+      kinship == Kinship::kin && origin != Origin::rival &&
+      (directory.version > newest_.version ||
+       (directory.version == newest_.version && origin == Origin::board && is_twin()));
+  must_adopt_ |= newer;
   Access known = newest_.access;
   // A node on an empty disk has only its machine's note, which may be from another office. It
   // counts all the same if this node has seen the office founded, with no directory anywhere.
@@ -110,10 +132,14 @@ void DirectoryCopy::save_next() {
     Status saved;
     bool withheld_note = false;
     bool settled_kept = false;
+    bool is_new = false;
   };
   environment_.runtime.offload(
       "office-directory",
-      [this, outcome = Outcome{.directory = newest_, .settled_kept = kept_is_settled_},
+      [this,
+       outcome = Outcome{.directory = newest_,
+                         .settled_kept = kept_is_settled_,
+                         .is_new = std::exchange(must_adopt_, false)},
        awaits_kept = kept_ && !kept_is_settled_, current = current_]() mutable {
         FileSystem& fs = environment_.fs;
         const Access& access = outcome.directory.access;
@@ -152,7 +178,7 @@ void DirectoryCopy::save_next() {
           retry_at_ = environment_.runtime.now() + kSaveAgainAfter;
         }
         // A revoked token must stop working even on a full disk.
-        if (outcome.directory.version > directory_.version ||
+        if (outcome.is_new || outcome.directory.version > directory_.version ||
             outcome.directory.access.digest() != access_digest_) {
           adopt(std::move(outcome.directory));
           changed_();
@@ -169,25 +195,52 @@ void DirectoryCopy::adopt(Directory directory) {
   sent_at_.clear();
 }
 
-CopyReport DirectoryCopy::report(bool vouched_for) const {
+CopyReport DirectoryCopy::report() const {
   return {.pedigree = peers_.own(),
           .access_digest = access_digest_,
           .rivals = peers_.rivals(),
-          .remembers_access = !stands_aside() && (remembers_access_ || vouched_for),
+          .remembers_access = !stands_aside() && (remembers_access_ || is_recorded_),
           .stands_aside = stands_aside(),
           .has_unread_file = !unread_.ok(),
           .wall_ns = environment_.runtime.wall_ns(),
-          .lacked_note = lacked_note_};
+          .lacked_note = lacked_note_,
+          .office = office_,
+          .is_recorded = is_recorded_};
 }
 
 bool DirectoryCopy::hear(const NodeName& node, CopyReport copy) {
   const int64_t wall_ns = copy.wall_ns;
   peers_.record(node, std::move(copy));
-  if (wall_ns != 0 && peers_.is_partner(node)) {
-    clocks_.hear(node, wall_ns, environment_.runtime.now());
-    read_clocks();  // before this report can confirm a request
-  }
+  if (wall_ns != 0 && peers_.is_partner(node)) time_.hear(node, wall_ns);
   return !stands_aside() && peers_.is_partner(node);
+}
+
+bool DirectoryCopy::is_quorum(board::Counts counts) const {
+  const std::vector<NodeName> members = intended().members();
+  return 2 * std::ranges::count_if(members, counts) > std::ssize(members) ||
+         board::is_majority(keepers_, counts);
+}
+
+Status DirectoryCopy::check_noted(uint64_t version) const {
+  const auto lacks_it = [&](const NodeName& node) {
+    const NodeReport* report = roster_.report_of(node);
+    return report == nullptr || report->directory_version < version ||
+           std::ranges::count(report->alarms, kAccessUnsaved, &Alarm::code) > 0;
+  };
+  return is_quorum(lacks_it) ? unnoted_revocation() : ok();
+}
+
+bool DirectoryCopy::is_in_step(const NodeName& node) const {
+  const CopyReport* copy = peers_.of(node);
+  return node == environment_.transport.self() ||
+         (copy != nullptr && peers_.is_partner(node) && copy->access_digest == access_digest_);
+}
+
+bool DirectoryCopy::is_in_step_since(Duration time) const {
+  return !stands_aside() && is_quorum([&](const NodeName& node) {
+    return is_in_step(node) && (node == environment_.transport.self() ||
+                                roster_.age_of(node) <= environment_.runtime.now() - time);
+  });
 }
 
 Status DirectoryCopy::check_takes_part() const {
@@ -221,7 +274,6 @@ Status DirectoryCopy::check_may_found() const {
 void DirectoryCopy::settle_keep_list() {
   if (!kept_ || kept_is_settled_) return;
   const bool is_of_the_note = kept_->names.empty();
-  const Electorate electorate = intended().electorate();
   const auto copy_on = [&](const NodeName& node) {
     return peers_.kinship_with(node) == Kinship::kin ? peers_.of(node) : nullptr;
   };
@@ -235,10 +287,10 @@ void DirectoryCopy::settle_keep_list() {
   const auto may_remember = [&](const NodeName& node) {
     return node != environment_.transport.self() && (copy_on(node) == nullptr || remembers(node));
   };
-  if (!is_quorum(electorate, remembers)) {
+  if (!is_quorum(remembers)) {
     const bool peers_have_it =
         is_of_the_note && note_.kind_for(newest_, options_.seed) == AccessNote::Kind::own;
-    if (!peers_have_it && is_quorum(electorate, may_remember)) return;
+    if (!peers_have_it && is_quorum(may_remember)) return;
     newest_.merge_access(
         is_of_the_note ? left_out_ : kept_->in_force(newest_.access, list_count_, options_.seed));
     // Or the next change would take the number of a copy that is restored later without a list.
@@ -262,28 +314,9 @@ void DirectoryCopy::watch_rivals() {
   save_next();
 }
 
-std::optional<TimeRange> DirectoryCopy::read_clocks() {
-  const int64_t own_ns = environment_.runtime.wall_ns();
-  const std::optional<TimeRange> now = directory_.nodes.size() == 1
-                                           ? TimeRange{own_ns, own_ns}
-                                           : clocks_.read(own_ns, environment_.runtime.now());
-  if (now) time_listener_(now->latest_ns);
-  return now;
-}
-
 void DirectoryCopy::note_expiries() {
   if (!current_ || stands_aside()) return;
-  const std::optional<TimeRange> now = read_clocks();
-  if (!now) return;
-  Access expiries = newest_.access.expiries_at(now->earliest_ns);
-  std::vector<TokenRecord> due;
-  for (const auto& [name, token] : newest_.access.tokens) {
-    if (token.value && expiries.tokens.contains(name)) due.push_back(*token.value);
-  }
-  due = expiries_.observe(std::move(due), now->earliest_ns, environment_.runtime.now());
-  std::erase_if(expiries.tokens, [&](const auto& one) {
-    return std::ranges::count(due, one.first, &TokenRecord::name) == 0;
-  });
+  const Access expiries = time_.expiries_of(newest_.access);
   if (expiries.tokens.empty()) return;
   newest_.merge_access(expiries);
   must_save_ = true;
@@ -292,8 +325,7 @@ void DirectoryCopy::note_expiries() {
 
 bool DirectoryCopy::is_outvoted() const {
   const std::set<NodeName> rivals = peers_.rivals();
-  return is_quorum(directory_.electorate(),
-                   [&](const NodeName& node) { return rivals.contains(node); });
+  return is_quorum([&](const NodeName& node) { return rivals.contains(node); });
 }
 
 Alarm DirectoryCopy::rivals_alarm() const {
@@ -334,9 +366,12 @@ Status DirectoryCopy::check_not_growing() const {
 Result<bool> DirectoryCopy::excuse_silent_nodes() {
   if (must_not_found()) return std::exchange(was_erased_, false);
   const std::vector<NodeName> awaited = awaited_nodes();
-  if (awaited.empty()) return false;
+  if (awaited.empty()) {
+    return !current_ && !grown_ && office_ == 0 && directory_.version > 0 &&
+           !std::exchange(excused_, true);
+  }
   const auto is_heard = [&](const NodeName& node) { return roster_.report_of(node) != nullptr; };
-  if (!is_quorum(intended().electorate(), is_heard)) {
+  if (!is_quorum(is_heard)) {
     return refused(
         "without {}, the grown office could answer no query. Start one of them, on an empty disk "
         "if need be. To stay an office of one, start this node with its old folder of settings",
@@ -375,10 +410,17 @@ std::vector<Alarm> DirectoryCopy::alarms() const {
 
 bool DirectoryCopy::has_heard_enough() const {
   if (grown_ || stands_aside() || must_not_found() || peers_.hears_of_later_copy()) return false;
-  const std::vector<NodeName> members = directory_.members();
-  const size_t heard = std::ranges::count_if(members, std::bind_front(&Roster::is_up, &roster_));
-  // A copy from the settings may be that of a new node, which others have yet to tell better.
-  return directory_.version == 0 ? 2 * heard > members.size() : 2 * heard >= members.size();
+  if (has_followed_ || excused_) return true;
+  if (office_ != 0 || peers_.has_heard_of_a_board()) {
+    const std::vector<NodeName> members = directory_.members();
+    const size_t heard = std::ranges::count_if(members, std::bind_front(&Roster::is_up, &roster_));
+    return 2 * heard >= members.size() + (directory_.version == 0 ? 1 : 0);
+  }
+  // Settings alone may be those of a new node, which others have yet to tell better. Its peers tell
+  // it nothing of their notes, which may be of another office.
+  return is_quorum([this](const NodeName& node) {
+    return directory_.version == 0 ? roster_.is_up(node) : is_in_step(node);
+  });
 }
 
 // Branches that have parted still share their revocations.
@@ -410,12 +452,17 @@ void DirectoryCopy::tick() {
     must_save_ = true;
     save_next();
   }
+  tell_peers();
+}
+
+void DirectoryCopy::tell_peers() {
+  const Duration now = environment_.runtime.now();
   for (const auto& [node, record] : directory_.nodes) {
     if (!lacks_this_copy(node)) continue;
-    // The voters send a change at once. The others step in only if that has not got through.
+    // Between running nodes, a board nearly always brings it first.
     const auto [sent, first] = sent_at_.try_emplace(node, now);
-    const bool due = first ? directory_.seat_of(environment_.transport.self()).has_value()
-                           : now - sent->second >= kResendAfter;
+    const bool due =
+        first ? !is_recorded_ || !peers_.of(node)->is_recorded : now - sent->second >= kResendAfter;
     if (!due) continue;
     sent->second = now;
     environment_.transport.send(node, kChannel, tagged::encode(directory_));

@@ -1,6 +1,10 @@
-// This node's copy of the directory. A node that hears of an older copy sends its own there, so a
-// change reaches every node that is up, whether or not the directory's log still has a leader.
-// Only a descendant takes a copy's place (kinship.h).
+// This node's copy of the directory: that of its latest board, with all that the node knows of
+// tokens and keys (access.h). It may know more than the board, from its machine's note, the list of
+// a restore or its clock. It then tells its peers, and the clerk records that on the board.
+//
+// A node also sends its copy to one that has an older, and no board to bring it up to date: a node
+// that is starting, or an office that was restored around this one. Only a descendant takes a
+// copy's place (kinship.h).
 //
 // A file with a bad sector may be readable later, and may hold the last word of a revocation. So
 // the node then counts as down and writes nothing, until it can read the file after all, or a
@@ -9,13 +13,13 @@
 #pragma once
 
 #include "base/environment.h"
-#include "node/expiry_watch.h"
-#include "node/peer_clocks.h"
+#include "board/quorum.h"
 #include "office/cluster/access_note.h"
 #include "office/cluster/kept_access.h"
 #include "office/cluster/options.h"
 #include "office/cluster/peer_copies.h"
 #include "office/cluster/roster.h"
+#include "office/cluster/site_time.h"
 
 namespace weir::office {
 
@@ -50,13 +54,17 @@ class DirectoryCopy {
   const Directory& get() const { return directory_; }
   uint64_t access_digest() const { return access_digest_; }
   // Adopts what is newer in `directory`, once that is on disk or has failed to get there.
-  void offer(const Directory& directory);
+  void offer(const Directory& directory) { take(directory, Origin::peer); }
+  // The same for `agreed`, which the `settled` board carries. Call it when a board has another
+  // directory or roster than the last.
+  void follow(const board::Board& settled, const Directory& agreed);
+  // The board that the node has found on its disk.
+  void note_board(const board::Board& found);
   void tick();
-  // `listener` gets the latest time that it may be by the office's clocks, whenever those are read.
-  void watch_time(std::function<void(int64_t)> listener) { time_listener_ = std::move(listener); }
+  // As SiteTime::watch.
+  void watch_time(std::function<void(int64_t)> listener) { time_.watch(std::move(listener)); }
 
-  // `vouched_for` is as in RollCall.
-  CopyReport report(bool vouched_for) const;
+  CopyReport report() const;
   // Whether the rest of that node's report counts.
   bool hear(const NodeName& node, CopyReport copy);
   const PeerCopies& peers() const { return peers_; }
@@ -66,8 +74,22 @@ class DirectoryCopy {
   // Refuses if this node has no directory yet, and a peer may have one that it cannot read.
   Status check_may_found() const;
 
-  // Whether this node has, since it started, heard enough of the office to open its replicas.
+  // Whether this node has, since it started, heard enough of the office to open its replicas. If no
+  // node has a board, it then has the notes of most members, and so every revocation.
   bool is_current() const { return current_; }
+  bool may_start_board() const { return office_ != 0 ? !stands_aside() : current_; }
+  // Whether this copy may be a seed, once the board may start.
+  bool may_found() const { return !must_not_found() && !peers_.has_heard_of_a_board(); }
+  // Whether a board has had all that this node knew of tokens and keys, since it started. Until
+  // then the node must answer no barrier: the board may have been restored, and its note has not.
+  bool is_recorded() const { return is_recorded_; }
+
+  // Most members, or most keepers. Any such nodes have noted each revocation that has succeeded.
+  bool is_quorum(board::Counts counts) const;
+  // `unavailable` until the nodes that have not noted that version are no quorum.
+  Status check_noted(uint64_t version) const;
+  // Whether a quorum has said, after that time, that it knows the same of tokens and keys.
+  bool is_in_step_since(Duration time) const;
   // Whether the disk has an older copy. The save is tried again until it succeeds.
   bool is_unsaved() const { return unsaved_; }
 
@@ -83,6 +105,9 @@ class DirectoryCopy {
   std::vector<Alarm> alarms() const;
 
  private:
+  enum class Origin : uint8_t { board, peer, rival };
+
+  void take(const Directory& directory, Origin origin);
   void begin_with(Opened opened);
   void mend_unread();
   bool stands_aside() const { return kept_ || !unread_.ok(); }
@@ -91,24 +116,27 @@ class DirectoryCopy {
   bool is_lone_voter() const;
   bool must_not_found() const { return was_erased_ && directory_.version == 0; }
   std::vector<NodeName> awaited_nodes() const;
+  bool is_in_step(const NodeName& node) const;
   bool has_heard_enough() const;
   bool is_outvoted() const;
   void settle_keep_list();
   void watch_rivals();
-  std::optional<TimeRange> read_clocks();
   void note_expiries();
   Alarm rivals_alarm() const;
   bool lacks_this_copy(const NodeName& node) const;
+  void tell_peers();
 
   Environment environment_;
   const OfficeOptions& options_;
   const Roster& roster_;
   std::function<void()> changed_;
-  std::function<void(int64_t)> time_listener_ = [](int64_t) {};
   Directory directory_;
   PeerCopies peers_;
-  PeerClocks clocks_;
-  ExpiryWatch expiries_;
+  SiteTime time_{environment_.runtime, directory_};
+  uint64_t office_ = 0;  // as on this node's latest board, with the next
+  board::Keepers keepers_;
+  bool has_followed_ = false;
+  bool is_recorded_ = false;
   AccessNote note_;  // as the node found it
   std::optional<KeptAccess> kept_;
   Access left_out_;
@@ -123,6 +151,7 @@ class DirectoryCopy {
   std::optional<Directory> grown_;
   Directory newest_;  // adopted, or about to be
   bool must_save_ = false;
+  bool must_adopt_ = false;  // though `newest_` may have the same version
   bool saving_ = false;
   bool unsaved_ = false;
   Status access_saved_;

@@ -19,8 +19,11 @@ std::optional<Kinship> PeerCopies::kinship_with(const NodeName& node) const {
   const auto entry = entries_.find(node);
   if (entry == entries_.end()) return std::nullopt;
   const CopyReport& copy = entry->second.copy;
-  return own_.kinship_with(copy.pedigree)
-      .value_or(copy.rivals.contains(self_) ? Kinship::parted : Kinship::kin);
+  const Kinship kinship =
+      own_.kinship_with(copy.pedigree)
+          .value_or(copy.rivals.contains(self_) ? Kinship::parted : Kinship::kin);
+  const bool is_stranger = office_ != 0 && copy.office != 0 && office_ != copy.office;
+  return kinship == Kinship::kin && is_stranger ? Kinship::parted : kinship;
 }
 
 bool PeerCopies::is_partner(const NodeName& node) const {
@@ -33,6 +36,12 @@ std::set<NodeName> PeerCopies::rivals() const {
     if (of(node) != nullptr && kinship_with(node) != Kinship::kin) rivals.insert(node);
   }
   return rivals;
+}
+
+bool PeerCopies::has_heard_of_a_board() const {
+  return std::ranges::any_of(entries_, [this](const auto& entry) {
+    return entry.second.copy.office != 0 && kinship_with(entry.first) == Kinship::kin;
+  });
 }
 
 bool PeerCopies::has_false_rival() const {

@@ -1,7 +1,8 @@
 // The other nodes' copies of the directory, as their reports describe them.
 //
-// A node whose copy is foreign or has parted (kinship.h) is a *rival*. Rivals take no notice of
-// each other: each counts the other as down, so whichever side is a quorum goes on as the office.
+// A node whose copy is foreign or has parted (kinship.h) is a *rival*. So is one whose board was
+// founded apart, as by a restore that did not hear of it. Rivals take no notice of each other: each
+// counts the other as down, so whichever side is a quorum goes on as the office.
 #pragma once
 
 #include "consensus/stamp.h"
@@ -21,6 +22,8 @@ struct CopyReport {
   bool has_unread_file = false;
   int64_t wall_ns = 0;
   bool lacked_note = false;  // it started with data, and no access file
+  uint64_t office = 0;       // as on its latest board
+  bool is_recorded = false;  // as in DirectoryCopy
 };
 
 // A report as it is sent. A rival reads only what follows `report`.
@@ -39,6 +42,7 @@ class PeerCopies {
       : runtime_(runtime), self_(std::move(self)), own_(own) {}
 
   void adopt(const Directory& own) { own_ = Ancestry(own); }
+  void join(uint64_t office) { office_ = office; }
   const Pedigree& own() const { return own_.pedigree(); }
   void record(const NodeName& node, CopyReport copy);
 
@@ -52,6 +56,8 @@ class PeerCopies {
   std::set<NodeName> rivals() const;
   // Whether any node but a rival has one, be it a node that this one has never known.
   bool hears_of_later_copy() const;
+  // Whether any node but a rival has said that it has one, however long ago.
+  bool has_heard_of_a_board() const;
   // Whether a rival only seems to have parted from this copy (kinship.h).
   bool has_false_rival() const;
   // One that is not silent, and cannot read its own copy.
@@ -66,6 +72,7 @@ class PeerCopies {
   const Runtime& runtime_;
   NodeName self_;
   Ancestry own_;
+  uint64_t office_ = 0;
   std::map<NodeName, Entry> entries_;
 };
 
