@@ -75,6 +75,7 @@ void complete_access(Patch& patch, const Directory& directory) {
 }
 
 std::optional<Patch> unrecorded_access(const Directory& known, const Directory& agreed) {
+  if (known.version == 0) return std::nullopt;  // its note may be of another office
   Access merged = agreed.access;
   merged.merge(known.access);
   if (merged.digest() == agreed.access.digest()) return std::nullopt;

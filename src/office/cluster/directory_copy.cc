@@ -83,10 +83,11 @@ void DirectoryCopy::note_board(const board::Board& found) {
   peers_.join(office_);
 }
 
-void DirectoryCopy::follow(const board::Board& settled, const Directory& agreed) {
+void DirectoryCopy::note_settled(const board::Board& settled, const Directory& agreed) {
   note_board(settled);
   has_followed_ = true;
-  take(agreed, Origin::board);
+  // Only a directory tells whether the machine's note is of this office.
+  if (newest_.version == 0) follow(agreed);
   is_recorded_ = is_recorded_ || !unrecorded_access(newest_, agreed);
 }
 

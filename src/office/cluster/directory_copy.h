@@ -55,9 +55,11 @@ class DirectoryCopy {
   uint64_t access_digest() const { return access_digest_; }
   // Adopts what is newer in `directory`, once that is on disk or has failed to get there.
   void offer(const Directory& directory) { take(directory, Origin::peer); }
-  // The same for `agreed`, which the `settled` board carries. Call it when a board has another
-  // directory or roster than the last.
-  void follow(const board::Board& settled, const Directory& agreed);
+  // The same for the directory of a board that has passed a barrier.
+  void follow(const Directory& passed) { take(passed, Origin::board); }
+  // Call it for each settled board with another directory or roster than the last. `agreed` is its
+  // directory.
+  void note_settled(const board::Board& settled, const Directory& agreed);
   // The board that the node has found on its disk.
   void note_board(const board::Board& found);
   void tick();
