@@ -166,7 +166,7 @@ Result<Directory> directory_in_backup(FileSystem& fs, const std::string& path,
     WEIR_ASSIGN(const BackupOutline chain, outline_backup(fs, folder.chain(source)));
     // Release 0.2.0 could leave a chain beside a directory from before its enrolment.
     const auto [record, added] = directory.sources.try_emplace(
-        source, SourceRecord{.placement = {.replicas = directory.electorate().voters}});
+        source, SourceRecord{.placement = {.replicas = directory.first_keepers()}});
     changed |= added;
     if (!chain.breaks) continue;
     changed |= take_breaks_of_chain(std::span(*chain.breaks).first(chain.restorable_breaks),

@@ -11,11 +11,10 @@ constexpr Duration kCommandTimeout = 10s;
 
 Result<SensorsVersion> CatalogDesk::version_in_force() const {
   return await<Result<SensorsVersion>>(runtime, kCommandTimeout, [&node = office](auto reply) {
-    node.confirm_tokens(RollCall::Voices::vouched_for,
-                        [&node, reply = std::move(reply)](const Status& confirmed) mutable {
-                          if (!confirmed.ok()) return reply(confirmed);
-                          reply(newest_version(node.directory().sensors.value));
-                        });
+    node.confirm([&node, reply = std::move(reply)](const auto& confirmed) mutable {
+      if (!confirmed.ok()) return reply(confirmed.status());
+      reply(newest_version(node.directory().sensors.value));
+    });
   });
 }
 

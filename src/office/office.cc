@@ -16,7 +16,7 @@ constexpr std::string_view kUnprovenChannel = "office-reports-unproven";
 constexpr uint64_t kTicksPerSurvey = 8;
 constexpr uint64_t kTicksPerDiskCheck = 20;
 constexpr Duration kCommandTimeout = 8s;
-constexpr Duration kLeaderPatience = 1500ms;  // outlasts an election
+constexpr Duration kClerkPatience = 1800ms;  // outlasts an election
 // The roster's clock moves once a report, and a last report may still be on its way.
 constexpr Duration kSilenceUnseen = 2 * Roster::kReportEvery;
 constexpr Duration kGateTimeout = 2s;
@@ -68,15 +68,14 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
       calls_({environment.runtime, environment.fs, stamped_}, "office"),
       addresses_(environment, options_),
       room_(environment.fs, options_.data_folder + "/reserve"),
-      board_({environment.runtime, room_, stamped_}, options_, directory_),
-      seat_(self(), boot_, calls_, directory_.get(), std::bind_front(&Office::make_log, this)),
-      roll_call_(environment, calls_, directory_, roster_),
+      board_({environment.runtime, room_, stamped_}, options_, directory_, roster_),
+      clerk_(environment.runtime, options_, board_, directory_, roster_),
       witness_(environment, calls_, directory_.get(), roster_),
       attester_(environment, calls_, directory_.get()),
       paths_(environment, directory_.get(), roster_),
       door_calls_(environment),
       replicas_(
-          {environment, calls_, exchange_, roll_call_, attester_, board_.node(), door_calls_.port},
+          {environment, calls_, exchange_, directory_, attester_, board_.node(), door_calls_.port},
           door_calls_, options_, directory_.get(), roster_),
       door_(environment, door_calls_, directory_.get(), roster_),
       intake_(environment, options_, roster_, door_, door_calls_.port.fetcher(),
@@ -89,9 +88,7 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
   environment.transport.listen(kUnprovenChannel,
                                std::bind_front(&Office::receive_report, this, false));
   calls_.serve<OfficeCommand>([this](const NodeName&, OfficeCommand command, auto respond) {
-    DirectoryLog* log = seat_.log();
-    if (log == nullptr) return respond(unavailable("the office's directory has a new leader"));
-    log->run(std::move(command), std::move(respond));
+    clerk_.run(std::move(command), std::move(respond));
   });
 }
 
@@ -128,9 +125,8 @@ void Office::tick() {
   chain_watch_.note(news);
   if (directory_.is_current()) cold_.tick(replicas_, nodes_);
   directory_.tick();
-  roll_call_.advance();
-  seat_.tick(directory_.is_current());
   board_.tick();
+  clerk_.tick();
   if (ticks_ % kTicksPerDiskCheck == 0) disk_.check();
   if (++ticks_ % kTicksPerSurvey == 0) chain_watch_.add_to_history(now);
 }
@@ -169,30 +165,20 @@ void Office::directory_changed() {
   attester_.adopt();
   replicas_.adopt();
   if (directory_listener_) directory_listener_(directory());
-  roll_call_.advance();
   board_.adopt();
-}
-
-bool Office::prepare_to_stop() {
-  const bool may_stop = board_.node().prepare_to_stop();
-  return (seat_.log() == nullptr || seat_.log()->prepare_to_stop()) && may_stop;
+  clerk_.adopt();
 }
 
 // After a mere restart, each gate is still to hear the witness or was passed without it. Only the
 // latter may have been passed before a snapshot.
 void Office::close_gates(const NodeName& witness, bool may_have_restarted) {
-  DirectoryLog* log = seat_.log();
   witness_.forget();
   if (!may_have_restarted) {
     log::warning("{} shows that this machine was reverted or suspended, so its gates close",
                  witness);
-    if (log != nullptr) log->doubt_disk();
-    roll_call_.doubt_self();
     board_.node().doubt_disk();
     return replicas_.close_gates();
   }
-  if (log != nullptr && log->has_heard_enough() && directory().seat_of(witness)) log->doubt_disk();
-  if (roll_call_.state().vouched_for) roll_call_.doubt_self();
   if (board_.node().state().is_open) board_.node().doubt_disk();
   for (const auto& [source, record] : directory().sources) {
     Replica* replica = record.placement.is_replica(witness) ? replicas_.find(source) : nullptr;
@@ -205,12 +191,6 @@ void Office::publish_readers(bool directory_is_new, const std::set<std::string>&
       directory_is_new) {
     published_ = std::make_shared<const std::vector<SourceLocation>>(readers_.ranked());
   }
-}
-
-std::unique_ptr<DirectoryLog> Office::make_log(const NodeName& seat) {
-  return std::make_unique<DirectoryLog>(
-      Environment{environment_.runtime, room_, stamped_}, options_, seat, directory(), roster_,
-      [this](const Directory& committed) { directory_.offer(committed); });
 }
 
 // Whether reports in the node's name have long come, and show that it does not hear this one.
@@ -226,15 +206,15 @@ bool Office::is_deaf(const NodeName& node) {
 }
 
 void Office::send_report() {
-  const DirectoryLog* log = seat_.log();
+  const board::Node::State part = board_.node().state();
   NodeReport report{.boot = boot_,
                     .sequence = ticks_ + 1,
                     .version = std::string(version()),
                     .directory_version = directory().version,
                     .access_digest = directory_.access_digest(),
                     .directory_unsaved = directory_.is_unsaved(),
-                    .votes = log != nullptr && log->votes(),
-                    .leads = log != nullptr && log->leads(),
+                    .votes = part.is_open && roster_.board().keepers().has(self()),
+                    .leads = part.is_clerk,
                     .has_clients = environment_.runtime.now() < client_seen_at_ + kClientsFor,
                     .disk = disk_.space(),
                     .disk_stalled_for = disk_.stalled_for(),
@@ -249,17 +229,16 @@ void Office::send_report() {
   report.zone = options_.zone;
   if (ticks_ % kTicksPerSurvey == 0) undelivered_ = intake_.undelivered();
   report.undelivered = undelivered_;
-  report.is_retired = directory().nodes.contains(self()) && directory().is_retired(self());
+  report.is_retired = directory().nodes.contains(self()) && directory().is_retired(self()) &&
+                      !roster_.board().keepers().has(self());
   report.other_addresses = addresses_.to_report(directory(), roster_);
-  report.can_stand_in = roll_call_.state().vouched_for && witness_.is_ready() &&
-                        (log == nullptr || log->is_complete());
+  report.can_stand_in = board_.can_stand_in() && witness_.is_ready();
   report.disk_is_slow = disk_judge_.is_slow();
   if (std::optional<Alarm> alarm = disk_judge_.alarm(self()))
     report.alarms.push_back(*std::move(alarm));
   for (const std::vector<Alarm>& alarms :
        {environment_.transport.alarms(), intake_.alarms(), door_.alarms(), directory_.alarms(),
-        roll_call_.alarms(), paths_.alarms(), replicas_.alarms(), cold_.alarms(),
-        log != nullptr ? log->alarms() : std::vector<Alarm>{}}) {
+        board_.alarms(), paths_.alarms(), replicas_.alarms(), cold_.alarms()}) {
     std::ranges::copy(alarms, std::back_inserter(report.alarms));
   }
   if (more_alarms_) std::ranges::copy(more_alarms_(), std::back_inserter(report.alarms));
@@ -304,7 +283,7 @@ void Office::receive_report(bool is_proven, const NodeName& from, std::string_vi
   const bool counts = directory_.hear(from, std::move(copy));
   // An empty or old disk may know none of the office's present nodes, or not where they are now.
   // One that has long been part of an office goes to no stranger, which may be of a copy.
-  const bool may_be_lost = !roll_call_.state().vouched_for || directory().audit.empty();
+  const bool may_be_lost = !board_.node().state().is_open || directory().audit.empty();
   if (may_be_lost && report.directory_version > directory().version &&
       report.unheard.contains(self()) && directory_.peers().kinship_with(from) == Kinship::kin &&
       (!sender.founder || !nodes_.contains(from))) {
@@ -378,24 +357,23 @@ SnapshotPtr Office::peek(const std::string& source) const {
 }
 
 void Office::read_office_audit(Callback<Result<std::vector<AuditEvent>>> done) {
-  roll_call_.confirm(RollCall::Voices::voters,
-                     [this, done = std::move(done)](const Status& confirmed) mutable {
-                       if (!confirmed.ok()) return done(confirmed);
-                       done(office_audit());
-                     });
+  confirm_tokens([this, done = std::move(done)](const Status& confirmed) mutable {
+    if (!confirmed.ok()) return done(confirmed);
+    done(office_audit());
+  });
 }
 
 void Office::run(const OfficeCommand& command, Calls::Respond<OfficeCommand> done) {
   client_seen_at_ = environment_.runtime.now();
-  send_to_leader(command, environment_.runtime.now(), std::move(done));
+  send_to_clerk(command, environment_.runtime.now(), std::move(done));
 }
 
 // A command that got no answer cannot safely be sent again, and the likeliest time for one is just
-// after a node has died. So it goes only to a leader that has reported since it was given.
-void Office::send_to_leader(const OfficeCommand& command, Duration given_at,
-                            Calls::Respond<OfficeCommand> done) {
+// after a node has died. So it goes only to a clerk that has reported since it was given.
+void Office::send_to_clerk(const OfficeCommand& command, Duration given_at,
+                           Calls::Respond<OfficeCommand> done) {
   const Duration waited = environment_.runtime.now() - given_at;
-  for (const auto& [seat, node] : directory().seats) {
+  for (const auto& [node, record] : directory().nodes) {
     const NodeReport* report = roster_.report_of(node);
     if (report != nullptr && report->leads && roster_.silent_for(node) + kSilenceUnseen < waited) {
       return calls_.call(node, command, kCommandTimeout,
@@ -407,12 +385,12 @@ void Office::send_to_leader(const OfficeCommand& command, Duration given_at,
                          });
     }
   }
-  if (waited >= kLeaderPatience) {
-    return done(
-        unavailable("the office's directory has no leader; two of its three voters must be up"));
+  if (waited >= kClerkPatience) {
+    return done(unavailable("the office has no clerk; most of {} must be up and able to write",
+                            fmt::join(roster_.board().keepers().all(), ", ")));
   }
   environment_.runtime.after(Roster::kReportEvery, [=, this, done = std::move(done)]() mutable {
-    send_to_leader(command, given_at, std::move(done));
+    send_to_clerk(command, given_at, std::move(done));
   });
 }
 
@@ -460,10 +438,7 @@ void Office::open_gate(const std::string& source, const std::string& actor,
   const auto progress = std::make_shared<Progress>(Progress{replicas.size(), {}, std::move(done)});
   for (const NodeName& node : replicas) {
     calls_.call(node, OpenGate{source}, kGateTimeout, [=, this](const Result<Done>& opened) {
-      if (opened.ok()) {
-        progress->opened.push_back(node);
-        calls_.call(node, VouchForDisk{}, kGateTimeout, [](const Result<Done>& /*noted*/) {});
-      }
+      if (opened.ok()) progress->opened.push_back(node);
       if (--progress->pending > 0) return;
       if (progress->opened.empty())
         return progress->done(refused("no replica of {} waits", source));
@@ -475,15 +450,9 @@ void Office::open_gate(const std::string& source, const std::string& actor,
 }
 
 Result<std::string> Office::open_directory_gate(const std::string& actor) {
-  DirectoryLog* log = seat_.log();
   WEIR_TRY(directory_.check_may_found());
   WEIR_ASSIGN(const bool excused, directory_.excuse_silent_nodes());
-  if (!excused) {
-    const Status opened = log != nullptr ? log->override_gate()
-                                         : refused("{} is no voter in the directory's log", self());
-    if (directory().version == 0 || !roll_call_.vouch_for_self()) WEIR_TRY(opened);
-    if (!opened.ok()) seat_.override_once_open();
-  }
+  if (!excused) WEIR_TRY(board_.override_quorum());
   audit_gate("the directory", self(), actor);
   return fmt::format("the directory no longer waits on {}", self());
 }

@@ -16,12 +16,10 @@
 #include "office/cluster/disk_watch.h"
 #include "office/cluster/readers.h"
 #include "office/cluster/report_pace.h"
-#include "office/cluster/roll_call.h"
 #include "office/cluster/stamped_transport.h"
 #include "office/cluster/zones.h"
 #include "office/cold/cold_tier.h"
-#include "office/control/office_board.h"
-#include "office/control/seat.h"
+#include "office/control/directory_clerk.h"
 #include "office/door/office_door.h"
 #include "office/intake/intake.h"
 #include "office/replica/replica_set.h"
@@ -62,20 +60,20 @@ class Office final : public Sources {
 
   std::vector<SourceLocation> locate() const override { return *published(); }
   Locations published() const override { return published_; }
+  // From any thread. As OfficeBoard::pass_barrier, for a caller that has checked its token.
+  void confirm(OfficeBoard::Done done) {
+    board_.pass_barrier(OfficeBoard::Token::checked_before, std::move(done));
+  }
   uint64_t confirm_sources(Callback<Status> done) override {
     client_seen_at_ = environment_.runtime.now();
-    return roll_call_.confirm_for_statement(std::move(done));
+    confirm([done = std::move(done)](const auto& board) mutable { done(board.status()); });
+    return 0;
   }
-  void hurry_confirmation(uint64_t number, const DirectoryStates& heard) override {
-    roll_call_.hurry(number, heard);
-  }
-  // From any thread.
-  void pass_barrier(Callback<Result<board::BoardPtr>> done) {
-    board_.pass_barrier(std::move(done));
-  }
-  // Succeeds once the directory's listener has had each revocation that those voices know of.
-  void confirm_tokens(RollCall::Voices voices, Callback<Status> done) {
-    roll_call_.confirm(voices, std::move(done));
+  // Succeeds once the directory's listener has had each revocation that has ended.
+  void confirm_tokens(Callback<Status> done) {
+    board_.pass_barrier(
+        OfficeBoard::Token::checked_after,
+        [done = std::move(done)](const auto& board) mutable { done(board.status()); });
   }
   void pin(const std::string& source, Callback<Result<PinnedSource>> done) override;
   void together(absl::FunctionRef<void()> act) override { calls_.together(act); }
@@ -94,13 +92,13 @@ class Office final : public Sources {
   // Opens every replica of `source` that waits at its boot gate.
   void open_gate(const std::string& source, const std::string& actor,
                  Callback<Result<std::string>> done);
-  // The same for this node's copy of the directory, or its seat in the log.
+  // Lets the office go on with the nodes that are up, or lets it be founded or grow without others.
   Result<std::string> open_directory_gate(const std::string& actor);
   Rollout rollout(Rollout::Depth depth = Rollout::Depth::readiness) const {
     return survey_rollout(directory(), roster_, depth);
   }
   // As Host::on_stop.
-  bool prepare_to_stop();
+  bool prepare_to_stop() { return board_.node().prepare_to_stop(); }
 
   // For the simulator. They stand with the class Replica.
   void check_invariants() const;
@@ -112,6 +110,7 @@ class Office final : public Sources {
   void report(Metrics& metrics) const;
 
   const Directory& directory() const { return directory_.get(); }
+  const DirectoryCopy& copy() const { return directory_; }
   OfficeBoard& board() { return board_; }
   const OfficeBoard& board() const { return board_; }
   const ColdTier& cold() const { return cold_; }
@@ -130,14 +129,13 @@ class Office final : public Sources {
   void close_gates(const NodeName& witness, bool may_have_restarted);
   void read(const std::string& source, bool may_give_way, Callback<Result<PinnedSource>> done);
   void publish_readers(bool directory_is_new, const std::set<std::string>& news = {});
-  std::unique_ptr<DirectoryLog> make_log(const NodeName& seat);
   bool is_deaf(const NodeName& node);
   void send_report();
   void send_to(const std::set<NodeName>& due);
   void receive_report(bool is_proven, const NodeName& from, std::string_view message);
   void audit_gate(const std::string& source, const std::string& nodes, const std::string& actor);
-  void send_to_leader(const OfficeCommand& command, Duration given_at,
-                      Calls::Respond<OfficeCommand> done);
+  void send_to_clerk(const OfficeCommand& command, Duration given_at,
+                     Calls::Respond<OfficeCommand> done);
   void run_until_done(const OfficeCommand& command);
 
   Environment environment_;
@@ -161,8 +159,7 @@ class Office final : public Sources {
   std::function<void(const Directory&)> directory_listener_;
   ReservedRoom room_;
   OfficeBoard board_;
-  Seat seat_;
-  RollCall roll_call_;
+  DirectoryClerk clerk_;
   Witness witness_;
   Attester attester_;
   PathWatch paths_;

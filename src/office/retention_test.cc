@@ -266,7 +266,7 @@ TEST(Retention, ALogThatFloorsHaveFilledIsTrimmedAndStillGivesTheDirectoryBack) 
   for (const size_t nodes : {1, 3}) {
     World world({.nodes = nodes, .adjust = [&](const NodeName&, OfficeOptions& options) {
                    options.chain.store.retention_rules = rules;
-                   options.log_bytes_max = 200'000;
+                   options.patch_bytes_max = 200'000;
                  }});
     world.run_for(70s);
     size_t log_bytes = 0;

@@ -152,14 +152,11 @@ HttpResponse override_gate(Runtime& runtime, Office& office, const HttpRequest& 
 // just when nodes are waiting.
 Status confirm_admin(Runtime& runtime, Office& office, const HttpRequest& request) {
   const bool is_override = request.path == kOverridePath;
-  const auto voices = request.path == kBackupPath || request.method == "GET"
-                          ? RollCall::Voices::vouched_for
-                          : RollCall::Voices::all;
-  return await<Status>(runtime, kCommandTimeout, [&office, is_override, voices](auto reply) {
+  return await<Status>(runtime, kCommandTimeout, [&office, is_override](auto reply) {
     // The first start. No gate exists until most nodes have said that they have no directory
     // either.
     if (is_override && office.directory().version == 0) return reply(ok());
-    office.confirm_tokens(voices, std::move(reply));
+    office.confirm_tokens(std::move(reply));
   });
 }
 
@@ -188,9 +185,8 @@ void mount_office(Host& host, Office& office) {
   };
   host.http().confirm_admins_with(bound(confirm_admin));
   host.http().learn_tokens_with([&] {
-    return await<Status>(runtime, kCommandTimeout, [&office](auto reply) {
-      office.confirm_tokens(RollCall::Voices::on_tokens, std::move(reply));
-    });
+    return await<Status>(runtime, kCommandTimeout,
+                         [&office](auto reply) { office.confirm_tokens(std::move(reply)); });
   });
   host.http().route("GET", "/status", Role::read_in_scope, bound(status));
   gateway::mount_uploads(host.http(), runtime, std::bind_front(&Office::take, &office));

@@ -56,7 +56,7 @@ bool OfficeNode::recovered() const {
   }
   const std::vector<office::NodeView> nodes = process->overview().nodes;
   const auto own = std::ranges::find(nodes, name(), &office::NodeView::name);
-  return own->report && (own->report->votes || !process->directory().seat_of(name()));
+  return own->report && process->board().node().state().is_open;
 }
 
 std::string OfficeNode::describe() const {

@@ -127,7 +127,6 @@ Directory upgrade(const version_2::Directory& old) {
   return {.version = old.version,
           .nodes = old.nodes,
           .seats = old.seats,
-          .seated_at = old.seated_at,
           .sources = upgrade(old.sources),
           .tokens = old.tokens,
           .audit = old.audit,
@@ -149,7 +148,6 @@ Patch upgrade(const version_2::Patch& old) {
 Directory upgrade(const version_1::Directory& old) {
   Directory directory{.version = old.version,
                       .seats = old.seats,
-                      .seated_at = old.seated_at,
                       .tokens = old.tokens,
                       .audit = old.audit,
                       .access = {.origin = Access::kSharedOrigin}};

@@ -39,9 +39,9 @@ std::optional<NodeName> Directory::seat_of(const NodeName& node) const {
   return std::nullopt;
 }
 
-uint64_t Directory::tenure_of(const NodeName& seat) const {
-  const auto moved = seated_at.find(seat);
-  return moved == seated_at.end() ? 0 : moved->second;
+std::vector<NodeName> Directory::first_keepers() const {
+  const auto holders = seats | std::views::values;
+  return {holders.begin(), holders.end()};
 }
 
 bool Directory::holds_a_replica(const NodeName& node) const {
@@ -63,7 +63,6 @@ std::vector<NodeName> Directory::members() const {
 
 Electorate Directory::electorate() const {
   Electorate electorate{.members = members()};
-  for (const auto& [seat, holder] : seats) electorate.voters.push_back(holder);
   const auto is_in_service = [this](const NodeName& node) {
     return !nodes.at(node).draining && holds_a_replica(node);
   };
@@ -101,20 +100,14 @@ bool apply(const Patch& patch, Directory& directory) {
   const Electorate before = directory.electorate();
   overwrite(patch.nodes, directory.nodes);
   overwrite(patch.seats, directory.seats);
-  for (const auto& [seat, holder] : patch.seats) directory.heirs.erase(seat);
-  overwrite(patch.heirs, directory.heirs);
-  for (const auto& [seat, holder] : patch.seats) directory.seated_at[seat] = directory.version;
   overwrite(patch.sources, directory.sources);
   for (const auto& [name, record] : patch.retentions) {
     if (directory.sources.contains(name)) directory.sources.at(name).retention = record;
   }
   if (patch.cold) directory.cold = *patch.cold;
   directory.merge_access(patch.access);
-  for (const SensorEdit& edit : patch.sensors.value) {
-    directory.sensors.value.push_back(edit);
-    directory.sensors_awaited = true;
-  }
-  if (patch.settles_sensors) directory.sensors_awaited = false;
+  std::ranges::copy(patch.sensors.value, std::back_inserter(directory.sensors.value));
+  if (patch.doubted) directory.doubted = *patch.doubted;
   directory.format_level = std::max(directory.format_level, patch.format_level);
   directory.backed_up = std::max(directory.backed_up, patch.backed_up);
   for (const auto list : {&KeyCommands::named, &KeyCommands::retired}) {

@@ -12,6 +12,7 @@
 
 #include "base/tagged.h"
 #include "base/transport.h"
+#include "board/board.h"
 #include "node/tokens.h"
 #include "office/cluster/access.h"
 #include "office/cluster/history_facts.h"
@@ -25,7 +26,7 @@
 namespace weir::office {
 
 inline constexpr size_t kReplicasPerChain = 3;
-inline constexpr size_t kVoters = 3;
+inline constexpr size_t kSeats = 3;
 
 struct NodeRecord {
   std::string url;   // its peer port
@@ -111,7 +112,7 @@ struct SourceRecord {
   // Replicas do not answer until they agree on where the old lineage ends. If another history is to
   // follow, they first apply what their pools have of the old one, which `path` then names.
   std::optional<BreakRecord> pending_break;
-  bool awaited = false;  // it takes no file until its enrolment is settled (quorum.h)
+  bool awaited = false;  // it takes no file until all its replicas are open
   NodeName lands_on;     // where its diode delivers; empty if that is not known
   wire::Retired<uint64_t> held_dropped_by;
   wire::Retired<std::optional<Descent>> kept;
@@ -130,10 +131,10 @@ struct ColdRecord {
   std::set<std::string> peer_urls;  // of the nodes that may go by it
 };
 
-// The nodes among which a quorum is counted (quorum.h).
+// The nodes among which a witness is found.
 struct Electorate {
   std::vector<NodeName> members;
-  std::vector<NodeName> voters;
+  wire::Retired<std::vector<NodeName>> voters;
   // Reads need a third node (replica/witness.h). An office of four could spare none while one is
   // draining, or has lost its chains.
   bool has_witnesses = false;
@@ -141,13 +142,6 @@ struct Electorate {
   static constexpr size_t kPackedFields = 2;
 
   bool operator==(const Electorate&) const = default;
-};
-
-// Who had a seat before its present holder, and which process of that holder took it over.
-struct Heir {
-  NodeName former;
-  uint64_t former_tenure = 0;
-  uint64_t boot = 0;
 };
 
 // The ids of the plants' keys that this office's own commands have been about. It may have learned
@@ -160,33 +154,35 @@ struct KeyCommands {
 struct Directory {
   uint64_t version = 0;  // 0 until the settings of one node have been agreed on
   std::map<NodeName, NodeRecord> nodes;
-  // The directory's log has one voter or three, each named for the node that first had its seat.
+  // The nodes that must all meet to found a board from this directory, as after a restore. There is
+  // one seat or three, each named for the node that first had it.
   std::map<NodeName, NodeName> seats;
-  std::map<NodeName, uint64_t> seated_at;  // by seat: the version at which it last moved
+  wire::Retired<std::map<NodeName, uint64_t>> seated_at;
   std::map<std::string, SourceRecord> sources;
   TokenChanges tokens;
   std::vector<AuditEvent> audit;
   Access access;  // outranks `tokens` and each source's keys
   // Those of versions that a quorum of stale nodes could still go by.
   std::vector<Electorate> earlier;
-  std::map<NodeName, Heir> heirs;  // by seat (control/seat.h)
+  wire::Retired<bool> heirs;
   tagged::Vital<SensorEdits> sensors = {SensorEdits()};
-  bool sensors_awaited = false;  // the last edit may not be settled yet (quorum.h)
+  wire::Retired<bool> sensors_awaited;
   ColdRecord cold;
   uint64_t format_level = 0;  // in force, if it has ever been raised (base/formats.h)
   // So many audit events are in a backup. It is noted again only for the sake of an amendment.
   std::optional<uint64_t> backed_up;
   KeyCommands key_commands;
+  board::Term doubted;  // the last of board::Roster::doubted that the audit trail has
 
   static constexpr size_t kPackedFields = 10;
 
   // How many chains the node holds or is about to.
   size_t load_of(const NodeName& node) const;
   std::optional<NodeName> seat_of(const NodeName& node) const;
-  // Changes whenever the seat changes hands.
-  uint64_t tenure_of(const NodeName& seat) const;
+  // The holders of the seats.
+  std::vector<NodeName> first_keepers() const;
   bool holds_a_replica(const NodeName& node) const;
-  // Drained: it may be switched off for good.
+  // Drained: it may be switched off for good, once it is no keeper.
   bool is_retired(const NodeName& node) const;
   // All nodes but the retired.
   std::vector<NodeName> members() const;
@@ -211,24 +207,25 @@ struct Patch {
   Access access;
   bool settles_electorate = false;  // no quorum can go by an earlier one any more
   std::optional<AuditEvent> event;
-  std::map<NodeName, Heir> heirs;  // for those in `seats`
+  wire::Retired<bool> heirs;
   tagged::Vital<SensorEdits> sensors = {SensorEdits()};
-  bool settles_sensors = false;
+  wire::Retired<bool> settles_sensors;
   std::map<std::string, RetentionRecord> retentions;  // by source
   std::optional<ColdRecord> cold;
   uint64_t format_level = 0;
   std::optional<uint64_t> backed_up;
   KeyCommands key_commands;
+  std::optional<board::Term> doubted;
 
   static constexpr size_t kPackedFields = 8;
 };
 
-// An entry of the directory's log.
+// As the board carries it.
 using DirectoryEntry = std::variant<Patch, Directory>;
 
 // Does nothing, and says so, if the patch is for another version.
 bool apply(const Patch& patch, Directory& directory);
-// The same for an entry of the log. A whole directory takes effect if it is newer.
+// The same for an entry. A whole directory takes effect if it is newer.
 bool apply_entry(const DirectoryEntry& entry, Directory& directory);
 
 // The placement with `move` complete. The joining node takes the other's place in the order.

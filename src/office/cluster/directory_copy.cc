@@ -85,6 +85,7 @@ void DirectoryCopy::note_board(const board::Board& found) {
 
 void DirectoryCopy::note_settled(const board::Board& settled, const Directory& agreed) {
   note_board(settled);
+  if (agreed.version == 0) return;  // the settings of the node that has founded it
   has_followed_ = true;
   // Only a directory tells whether the machine's note is of this office.
   if (newest_.version == 0) follow(agreed);
@@ -360,8 +361,8 @@ std::vector<NodeName> DirectoryCopy::awaited_nodes() const {
 Status DirectoryCopy::check_not_growing() const {
   if (!grown_) return ok();
   const std::vector<NodeName> nodes = awaited_nodes();
-  return unavailable("the office is growing to three voters, and waits for {}",
-                     fmt::join(nodes.empty() ? directory_.electorate().voters : nodes, " and "));
+  return unavailable("the office is growing, and waits for {}",
+                     fmt::join(nodes.empty() ? directory_.first_keepers() : nodes, " and "));
 }
 
 Result<bool> DirectoryCopy::excuse_silent_nodes() {

@@ -14,29 +14,41 @@ namespace {
 
 std::string kept_path_in(const std::string& folder) { return folder + "/keep-list"; }
 
-// The log that the node is about to open then gives the directory back.
-bool has_its_log(const std::vector<std::string>& names, const Directory& seed) {
-  return std::ranges::any_of(names, [&](const std::string& name) {
-    return seed.nodes.size() == 1 ? name == kLoneLogName : name.starts_with(kSeatLogPrefix);
-  });
+// A full disk may have kept a lone node's file behind its log.
+Directory with_old_log(Directory directory, Environment environment, const std::string& folder) {
+  if (directory.seats.size() != 1) return directory;
+  Result<Directory> logged = replay_old_log(environment, folder, true);
+  if (!logged.ok() || !descends_from(*logged, directory)) return directory;
+  logged->merge_access(directory.access);
+  return *std::move(logged);
 }
 
 // The settings stand in for a lost copy only where they cannot found an office in its place.
 Result<Directory> load_or_rebuild(Environment environment, const OfficeOptions& options) {
-  const std::string path = DirectoryCopy::path_in(options.data_folder);
-  WEIR_ASSIGN(Directory directory, load_directory(environment.fs, path, {}));
-  if (!directory.nodes.empty()) return directory;
+  FileSystem& fs = environment.fs;
+  const std::string& folder = options.data_folder;
+  const std::string path = DirectoryCopy::path_in(folder);
+  WEIR_ASSIGN(Directory directory, load_directory(fs, path, {}));
+  if (!directory.nodes.empty()) return with_old_log(std::move(directory), environment, folder);
 
-  WEIR_ASSIGN(const std::vector<std::string> names, environment.fs.list(options.data_folder));
-  const auto has = [&](std::string_view name) { return std::ranges::count(names, name) > 0; };
-  if (has_its_log(names, options.seed)) return options.seed;
-  if (has(kLoneLogName)) {
-    WEIR_ASSIGN(directory, replay_lone_log(environment, options.data_folder));
-    if (directory.version > 0) return directory;
+  // This board may never have been settled. The one that is gives the directory back.
+  WEIR_ASSIGN(const board::BoardPtr board, load_board(fs, folder, false));
+  if (board->is_founded() && options.seed.nodes.size() > 1) return options.seed;
+  if (options.seed.nodes.size() > 1) {
+    WEIR_ASSIGN(directory, replay_old_log(environment, folder, false));
   }
+  if (directory.version == 0) {
+    WEIR_ASSIGN(directory, directory_of_lone_board(fs, folder));
+  }
+  if (directory.version == 0) {
+    WEIR_ASSIGN(directory, replay_old_log(environment, folder, true));
+  }
+  if (directory.version > 0) return directory;
+  WEIR_ASSIGN(const std::vector<std::string> names, fs.list(folder));
+  const auto has = [&](std::string_view name) { return std::ranges::count(names, name) > 0; };
   if (!has("directory") || !options.seed.seat_of(environment.transport.self())) return options.seed;
   return corrupt(
-      "{} is damaged, and this node has no log to rebuild it from. If no other node has a copy, "
+      "{} is damaged, and this node has no board to rebuild it from. If no other node has a copy, "
       "restore a backup",
       path);
 }
@@ -84,8 +96,8 @@ Result<DirectoryCopy::Opened> DirectoryCopy::open(Environment environment,
   const AccessNote& note = opened.note;
   if (directory.version == 0 && note.access.origin != 0 &&
       directory.seat_of(environment.transport.self())) {
-    WEIR_ASSIGN(const std::vector<std::string> names, fs.list(options.data_folder));
-    opened.was_erased = !has_its_log(names, options.seed);
+    WEIR_ASSIGN(const board::BoardPtr board, load_board(fs, options.data_folder, false));
+    opened.was_erased = !board->is_founded() || options.seed.nodes.size() == 1;
   }
   WEIR_ASSIGN(
       KeptAccess kept,

@@ -15,20 +15,20 @@ Result<std::optional<Directory>> grown(const Directory& directory, const Directo
     active.push_back(name);
   }
   if (active.size() == 1) return std::nullopt;
-  if (active.size() < kVoters) {
+  if (active.size() < kSeats) {
     return invalid(
         "an office has one node, or three and more, and this one has {}. Add a host with "
         "`weir init office --update`, and give each node its new folder",
         fmt::join(active, " and "));
   }
-  const NodeName& voter = directory.seats.begin()->second;
+  const NodeName& founder = directory.seats.begin()->second;
   // The empty nodes would not wait for it, and would start an office of their own.
-  if (!patch.nodes.empty() && !seed.seat_of(voter)) {
+  if (!patch.nodes.empty() && !seed.seat_of(founder)) {
     return invalid("peers: {} holds the office's data, so it must be among the first three names",
-                   voter);
+                   founder);
   }
   std::ranges::sort(active);
-  for (const NodeName& node : std::span(active).first(kVoters)) patch.seats[node] = node;
+  for (const NodeName& node : std::span(active).first(kSeats)) patch.seats[node] = node;
   patch.event = {.actor = "settings",
                  .action = "office grew",
                  .detail = fmt::format("to {}", fmt::join(active, ", "))};

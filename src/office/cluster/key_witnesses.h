@@ -1,10 +1,11 @@
 // How a node knows that a key which signed a file has not been revoked behind its back.
 //
-// A key's revocation succeeds only once it is settled (quorum.h), and most of the source's replicas
-// have it. So a node may take that source's files while it is in step with a quorum, or with most
-// of those replicas: either would have told it. A node needs Roster::kDownAfter to notice that it
-// has lost touch, and the revocation waits that out. A node that was frozen for some of that time
-// trusts only the reports that answer one of its own from after it woke, or from the last 3 s.
+// A key's revocation succeeds only once it has passed a barrier, and most of the source's replicas
+// have it. So a node may take that source's files while it has lately passed a barrier, or is in
+// step with most of those replicas: either would have told it. A node needs Roster::kDownAfter to
+// notice that it has lost touch, and the revocation waits that out. A node that was frozen for some
+// of that time trusts only the reports that answer one of its own from after it woke, or from the
+// last 3 s.
 #pragma once
 
 #include "office/cluster/directory.h"

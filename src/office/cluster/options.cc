@@ -160,7 +160,7 @@ Directory seed_directory(const std::vector<Peer>& nodes, std::vector<SeedSource>
   }
   for (const auto& [node, zone] : zones) directory.nodes.at(node).zone = zone;
   const std::vector<NodeName> names = directory.members();
-  for (size_t seat = 0; seat < (names.size() >= kVoters ? kVoters : 1); ++seat) {
+  for (size_t seat = 0; seat < (names.size() >= kSeats ? kSeats : 1); ++seat) {
     directory.seats[names.at(seat)] = names.at(seat);
   }
   for (SeedSource& source : sources) {

@@ -27,8 +27,8 @@ struct OfficeOptions {
   Duration replace_after = 10min;
   size_t solver_threads = 1;
   uint64_t too_new_bytes_max = uint64_t{4} << 30;
-  uint64_t log_bytes_max = 4 << 20;   // of changes in the directory's log, until it is trimmed
-  std::shared_ptr<ObjectStore> cold;  // null for none
+  uint64_t patch_bytes_max = 256 << 10;  // as for `edit_of` (control/board_directory.h)
+  std::shared_ptr<ObjectStore> cold;     // null for none
   Duration hot = 168h;
   std::string zone;  // this node's (zones.h)
 

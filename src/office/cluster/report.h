@@ -178,9 +178,9 @@ struct NodeReport {
   uint64_t directory_version = 0;
   uint64_t access_digest = 0;
   bool directory_unsaved = false;  // so that a restart would bring back an older one
-  bool votes = false;              // in the directory's log, and through its gate
-  bool leads = false;
-  bool has_clients = false;  // it has lately had a query or a command
+  bool votes = false;              // it is a keeper of the board, and open
+  bool leads = false;              // it is the clerk
+  bool has_clients = false;        // it has lately had a query or a command
   DiskSpace disk;
   Duration disk_stalled_for{};
   std::optional<double> disk_days_left;

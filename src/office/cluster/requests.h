@@ -113,17 +113,6 @@ struct OpenGate {
   std::string source;
 };
 
-struct DirectoryVersion {
-  static constexpr uint8_t kId = 6;
-  using Reply = DirectoryState;
-};
-
-// An operator has overridden a gate on the receiver, and so takes its disk to be current.
-struct VouchForDisk {
-  static constexpr uint8_t kId = 20;
-  using Reply = Done;
-};
-
 // Of a Manifest or a Descent.
 uint64_t newest_epoch(const auto& history) {
   return history.epochs.empty() ? 0 : history.epochs.back().id;

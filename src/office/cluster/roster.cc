@@ -15,6 +15,11 @@ bool Roster::may_have_slept() const {
                          add_saturating(*wall_ns_, (clock_->now() - now_ + kAbsentAfter).count());
 }
 
+bool Roster::is_in_step() const {
+  return in_step_at_ >= awake_since_ && clock_now() - *in_step_at_ < kDownAfter &&
+         !may_have_slept();
+}
+
 void Roster::tick(Duration now) {
   const Duration absent = now - now_ - kAbsentAfter;
   const bool has_slept = may_have_slept();
@@ -23,6 +28,7 @@ void Roster::tick(Duration now) {
   if ((has_slept || absent > 0s) && !sent_at_.empty()) woke_before_ = sent_at_.rbegin()->first + 1;
   if (has_slept) {
     slept_before_ = woke_before_;
+    awake_since_ = now;
     sent_at_.clear();
     for (auto& [node, entry] : entries_) entry.clock_lead.reset();
   }

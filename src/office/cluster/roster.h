@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/runtime.h"
+#include "board/board.h"
 #include "office/cluster/report.h"
 
 namespace weir::office {
@@ -56,9 +57,10 @@ class Roster {
       const NodeName& node,
       absl::FunctionRef<void(const std::string& source, const ReplicaReport&)> visit) const;
   bool is_up(const NodeName& node) const { return report_of(node) != nullptr; }
-  // Whether the node is up, and has on its disk the directory that it reports.
-  bool keeps_directory(const NodeName& node) const {
-    return is_up(node) && !report_of(node)->directory_unsaved;
+  // Whether the node is up, and has that version of the directory, or a later one, on its disk.
+  bool has_directory(const NodeName& node, uint64_t version) const {
+    const NodeReport* report = report_of(node);
+    return report != nullptr && !report->directory_unsaved && report->directory_version >= version;
   }
   // Those that have ever reported, in order.
   std::vector<NodeName> nodes() const;
@@ -66,6 +68,14 @@ class Roster {
   bool is_open(const NodeName& node, const std::string& source) const;
   // Since this node started, if never heard.
   Duration silent_for(const NodeName& node) const;
+
+  // This node's latest settled board, or until it has one, the board that it found on its disk.
+  void follow(board::BoardPtr board) { board_ = std::move(board); }
+  const board::Board& board() const { return *board_; }
+  // This node has passed a barrier that began then, and has adopted that board's directory.
+  void note_in_step(Duration began) { in_step_at_ = began; }
+  // Whether such a barrier began less than kDownAfter ago.
+  bool is_in_step() const;
 
   // Call it every tick, with the version of this node's directory.
   void note_laggards(uint64_t directory_version);
@@ -115,6 +125,9 @@ class Roster {
   std::map<uint64_t, Duration> sent_at_;  // this node's last reports, by number
   uint64_t woke_before_ = 0;   // the number of this node's first report since it stood still
   uint64_t slept_before_ = 0;  // the same, since its clock may have
+  Duration awake_since_ = Duration::min();  // by the clock, since it may have stood still
+  std::optional<Duration> in_step_at_;
+  board::BoardPtr board_ = board::blank_board();
   std::set<std::string> news_;
   std::map<NodeName, Entry> entries_;
   absl::flat_hash_map<NodeName, const Entry*> by_name_;  // the same

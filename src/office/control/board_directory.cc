@@ -59,7 +59,7 @@ board::Seed seed_of(const Directory& directory) {
 }
 
 Result<board::Edit> edit_of(Patch patch, const Directory& directory, const board::Board& last,
-                            uint64_t patch_bytes_max) {
+                            std::optional<uint64_t> patch_bytes_max) {
   if (patch.based_on != directory.version || directory.version != last.directory->version) {
     return unavailable("another change came first; try again");
   }
@@ -74,7 +74,8 @@ Result<board::Edit> edit_of(Patch patch, const Directory& directory, const board
   const std::vector<SharedBytes>& entries = last.directory->entries;
   uint64_t patch_bytes = 0;
   for (const SharedBytes& entry : entries | std::views::drop(1)) patch_bytes += entry->size();
-  edit.is_whole_directory = patch_bytes > patch_bytes_max + entries.front()->size();
+  edit.is_whole_directory =
+      patch_bytes_max && patch_bytes > *patch_bytes_max + entries.front()->size();
   if (edit.is_whole_directory || !patch.nodes.empty()) {
     Directory next = directory;
     apply(patch, next);

@@ -9,14 +9,15 @@
 namespace weir::office {
 
 // What this node brings to the founding: the directory of its settings, of a backup, or of a
-// release without a board. Its voters are the first keepers, since one of them has its last change.
+// release without a board. Its seats give the first keepers: in such a release they had its last
+// change.
 board::Seed seed_of(const Directory& directory);
 
 // The edit that makes `patch` on `last`, whose directory is `directory`. It is `unavailable` if the
 // patch is for another version, or has a lineage break before a point that the board has reached.
 // The directory goes whole once its patches outweigh it by `patch_bytes_max`.
 Result<board::Edit> edit_of(Patch patch, const Directory& directory, const board::Board& last,
-                            uint64_t patch_bytes_max);
+                            std::optional<uint64_t> patch_bytes_max);
 
 // The edit that takes `last`, whose directory is `directory`, to the later directory `next`.
 Result<board::Edit> edit_to(Directory next, const Directory& directory, const board::Board& last);

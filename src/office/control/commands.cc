@@ -11,7 +11,6 @@
 #include "office/cluster/addresses.h"
 #include "office/cluster/balance.h"
 #include "office/cluster/options.h"
-#include "office/cluster/quorum.h"
 #include "office/cluster/requests.h"
 #include "office/control/clock_command.h"
 #include "office/control/placement_planner.h"
@@ -185,7 +184,6 @@ class Planner {
     WEIR_TRY(check_name(name));
     if (directory_.sources.contains(name)) return refused("{} is already enrolled", name);
     WEIR_ASSIGN(const std::string key, key_argument());
-    WEIR_TRY(at("a new source", check_settled(0, directory_, roster_)));
     SourceRecord source{.keys = {key}, .awaited = true, .lands_on = argument("lands_on")};
     if (!source.lands_on.empty() && !directory_.nodes.contains(source.lands_on)) {
       return not_found("the office has no node '{}'", source.lands_on);

@@ -1,4 +1,4 @@
-// Learns which node each chain's diode delivers to. Each voter keeps one, for when it leads.
+// Learns which node each chain's diode delivers to. Each node keeps one, for when it is clerk.
 //
 // A chain follows its files to another node only after they have come there for longer than a
 // failover is likely to last, and the larger the chain, the longer that is.

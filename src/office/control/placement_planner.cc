@@ -5,7 +5,6 @@
 #include "base/wall.h"
 #include "office/cluster/balance.h"
 #include "office/cluster/disk_room.h"
-#include "office/cluster/quorum.h"
 #include "office/cluster/zones.h"
 #include "office/control/ruling_replicas.h"
 #include "office/control/rulings.h"
@@ -40,10 +39,8 @@ class PlacementPlanner {
       : directory_(directory), roster_(roster), replace_after_(replace_after) {}
 
   std::optional<Patch> next(bool evens_out) const {
-    if ((!directory_.earlier.empty() || directory_.sensors_awaited) && is_settled()) {
-      return Patch{
-          .based_on = directory_.version, .settles_electorate = true, .settles_sensors = true};
-    }
+    if (!directory_.earlier.empty() && all_have_this_version())
+      return Patch{.based_on = directory_.version, .settles_electorate = true};
     if (std::optional<Patch> patch = note_zones()) return patch;
     if (std::optional<Patch> patch = admit()) return patch;
     if (!all_have_this_version()) return std::nullopt;
@@ -54,7 +51,6 @@ class PlacementPlanner {
         if (std::optional<Patch> patch = (this->*step)(name, source)) return patch;
       }
     }
-    if (std::optional<Patch> patch = move_seat()) return patch;
     return evens_out ? even_out() : std::nullopt;
   }
 
@@ -80,8 +76,6 @@ class PlacementPlanner {
     }
     return 2 * up > members.size();
   }
-
-  bool is_settled() const { return check_settled(directory_.version, directory_, roster_).ok(); }
 
   bool must_go(const NodeName& node, Duration patience = {}) const {
     patience = std::max(patience, replace_after_);
@@ -187,7 +181,6 @@ class PlacementPlanner {
     Patch all{.based_on = directory_.version};
     for (const auto& [name, source] : directory_.sources) {
       if (!source.awaited || !others_open(name, source.placement, {})) continue;
-      if (all.sources.empty() && !is_settled()) break;
       SourceRecord next = source;
       next.awaited = false;
       all.sources.merge(change(name, std::move(next)).sources);
@@ -432,36 +425,6 @@ class PlacementPlanner {
       }
       // A later step might move what this one is about to even out.
       if (waiting) break;
-    }
-    return std::nullopt;
-  }
-
-  // To the log, a seat's new holder is the old voter back with an empty disk. So the other voters
-  // must be sound, and one seat moves at a time. Seats, too, are kept in different zones.
-  std::optional<Patch> move_seat() const {
-    std::vector<NodeName> spare = available_nodes(directory_, roster_);
-    std::erase_if(spare, [&](const NodeName& node) { return directory_.seat_of(node); });
-    if (spare.empty()) return std::nullopt;
-    for (const auto& [seat, holder] : directory_.seats) {
-      const bool others_vote = std::ranges::all_of(directory_.seats, [&](const auto& other) {
-        const NodeReport* report = roster_.report_of(other.second);
-        return other.first == seat || (report != nullptr && report->votes);
-      });
-      if (!others_vote) continue;
-      const auto crowding_with = [&](const NodeName& heir) {
-        std::vector<NodeName> voters{heir};
-        for (const auto& [other, node] : directory_.seats) {
-          if (other != seat) voters.push_back(node);
-        }
-        return crowding_of(directory_, voters);
-      };
-      const NodeName heir = std::ranges::min(spare, {}, crowding_with);
-      const bool spreads = roster_.is_up(holder) && !roster_.report_of(holder)->leads &&
-                           crowding_with(heir) < crowding_with(holder);
-      if (!must_go(holder) && !spreads) continue;
-      return Patch{.based_on = directory_.version,
-                   .seats = {{seat, heir}},
-                   .event = event("seat moved", fmt::format("from {} to {}", holder, heir))};
     }
     return std::nullopt;
   }

@@ -1,5 +1,6 @@
 #include "office/control/retention_chore.h"
 
+#include "office/control/keeper_chores.h"
 #include "store/common/retention_vote.h"
 #include "store/write/merge_plan.h"
 
@@ -33,19 +34,10 @@ Duration step_of(const SourceRecord& source, const OfficeOptions& options) {
 
 }  // namespace
 
-bool voters_are_full(const Directory& directory, const Roster& roster) {
-  constexpr uint64_t kFreeBytesMin = 1 << 20;
-  const size_t with_room = std::ranges::count_if(directory.seats, [&](const auto& seat) {
-    return roster.is_up(seat.second) &&
-           roster.report_of(seat.second)->disk.free_bytes >= kFreeBytesMin;
-  });
-  return 2 * with_room <= directory.seats.size();
-}
-
 std::optional<Patch> retention_chore(const Directory& directory, const Roster& roster,
                                      Duration since_last) {
   Patch patch{.based_on = directory.version};
-  const bool is_sparing = voters_are_full(directory, roster);
+  const bool is_sparing = keepers_are_full(roster);
   bool is_due = false;
   std::vector<const RetentionReport*> reports;
   for (const auto& [name, source] : directory.sources) {
@@ -69,7 +61,7 @@ std::optional<Patch> retention_chore(const Directory& directory, const Roster& r
 
 std::optional<Patch> standstill_chore(const Directory& directory, const Roster& roster,
                                       const OfficeOptions& options) {
-  if (voters_are_full(directory, roster)) return std::nullopt;
+  if (keepers_are_full(roster)) return std::nullopt;
   Patch patch{.based_on = directory.version};
   bool is_due = false;
   for (const auto& [name, source] : directory.sources) {

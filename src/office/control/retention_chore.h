@@ -7,9 +7,6 @@
 
 namespace weir::office {
 
-// The log then lives on its reserve, which must last for the commands that make room.
-bool voters_are_full(const Directory& directory, const Roster& roster);
-
 // Empty unless some chain's is due, `since_last` after the last such patch.
 std::optional<Patch> retention_chore(const Directory& directory, const Roster& roster,
                                      Duration since_last);

@@ -4,8 +4,9 @@
 
 #include "board/node.h"
 #include "office/cluster/directory.h"
+#include "office/cluster/directory_copy.h"
 #include "office/cluster/options.h"
-#include "office/cluster/roll_call.h"
+#include "office/cluster/requests.h"
 #include "office/intake/deliveries.h"
 #include "office/lag/told_lag.h"
 #include "office/lineage/earlier_gap.h"
@@ -49,7 +50,7 @@ class Replica final : QuorumRead::Reader {
     Environment environment;
     Calls& calls;
     SpanExchange& exchange;
-    const RollCall& roll_call;
+    const DirectoryCopy& copy;
     Attester& attester;
     board::Node& board;
     transfer::Port& port;
@@ -154,7 +155,7 @@ class Replica final : QuorumRead::Reader {
   bool is_open() const override { return state() == ReplicaState::open; }
   bool is_frozen() const override { return !eras_.can_be_read(); }
   RetentionControl& retention() const override { return store_->retention_control(); }
-  DirectoryState directory_state() const override { return node_.roll_call.state(); }
+  DirectoryState directory_state() const override { return {node_.copy.get().version}; }
   const NodeName& self() const override { return node_.environment.transport.self(); }
 
   Duration now() const { return node_.environment.runtime.now(); }

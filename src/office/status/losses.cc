@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "office/cluster/quorum.h"
+#include "board/quorum.h"
 #include "office/cluster/zones.h"
 
 namespace weir::office {
@@ -29,23 +29,19 @@ class Survival {
   std::string harm_without(const Nodes& lost) const {
     const auto stays = [&](const NodeName& node) { return std::ranges::count(lost, node) == 0; };
     const auto runs = [&](const NodeName& node) { return stays(node) && roster_.is_up(node); };
-    const auto votes = [&](const NodeName& node) {
-      return runs(node) && roster_.report_of(node)->votes;
-    };
     const auto without = [&](std::string_view harm) {
       return fmt::format("without {}, {}", fmt::join(lost, " and "), harm);
     };
     // A read is known to two replicas and a witness.
     const bool lacks_witness =
         electorate_.has_witnesses && std::ranges::count_if(electorate_.members, runs) < 3;
-    if (lacks_witness || !is_quorum(electorate_, runs)) return without("no query would work");
+    if (lacks_witness || !board::is_majority(roster_.board().keepers(), runs))
+      return without("no query would work");
     for (const auto& [replicas, source] : chains_) {
       const auto& [open, needed] = replicas;
       if (std::cmp_less(std::ranges::count_if(open, stays), needed))
         return without(source + " could not be read");
     }
-    if (2 * std::ranges::count_if(electorate_.voters, votes) <= std::ssize(electorate_.voters))
-      return without("no command would work");
     return "";
   }
 

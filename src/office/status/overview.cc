@@ -4,7 +4,6 @@
 #include <unordered_map>
 
 #include "office/cluster/disk_room.h"
-#include "office/cluster/quorum.h"
 #include "office/intake/intake.h"
 #include "office/status/damage_alarm.h"
 #include "office/status/merged_replicas.h"
@@ -239,13 +238,6 @@ ChainView survey_chain(const std::string& source, const Directory& directory,
     suspect_down_nodes(down_among(directory.members(), roster), chain.report);
   if (std::optional<Alarm> alarm = no_room_alarm(source, directory, roster)) {
     chain.report.alarms.push_back({*std::move(alarm)});
-  }
-  if (const Status enough = record.awaited ? check_settled(0, directory, roster) : ok();
-      !enough.ok()) {
-    chain.report.alarms.push_back(
-        {{"enrolment_waiting",
-          fmt::format("{} takes no files yet, since {}", source, message_of(enough)),
-          "The plant's repeats bring its files once that is done."}});
   }
   return chain;
 }
