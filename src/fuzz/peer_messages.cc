@@ -11,26 +11,11 @@
 namespace weir::fuzz {
 namespace {
 
-constexpr std::array kChannels = {"log",
-                                  "log-data",
-                                  "plant",
-                                  "spans",
-                                  "span-data",
-                                  "office",
-                                  "office-pieces",
-                                  "office-tidings",
-                                  "office-reports",
-                                  "office-directory",
-                                  "office-log",
-                                  "office-log-data",
-                                  "office-questions",
-                                  "office-files",
-                                  "span-chunks",
-                                  "live",
-                                  "office-live",
-                                  "office-pieces-asks",
-                                  "span-pieces",
-                                  "span-pieces-asks"};
+constexpr std::array kChannels = {
+    "log",          "log-data",           "plant",          "spans",           "span-data",
+    "office",       "office-pieces",      "office-tidings", "office-reports",  "office-directory",
+    "office-board", "office-questions",   "office-files",   "span-chunks",     "live",
+    "office-live",  "office-pieces-asks", "span-pieces",    "span-pieces-asks"};
 
 // The same input with the fields set that only a hard-pressed office sends.
 std::string under_strain(const std::string& input) {
@@ -42,7 +27,7 @@ std::string under_strain(const std::string& input) {
 
 // Another node's stamp would shut the receiver's gate, and little would be read after that.
 std::string unstamped(std::string_view channel, const std::string& bytes) {
-  if (channel == "office" || channel.starts_with("office-log")) {
+  if (channel == "office" || channel == "office-board") {
     ByteReader in(bytes);
     Stamp stamp;
     tagged::read_head(in, stamp);

@@ -260,7 +260,7 @@ TEST(Retention, NothingExpiresWithoutALeaderAndNothingComesBack) {
   EXPECT_TRUE(world.eventually([&] { return floor() > before; }));
 }
 
-TEST(Retention, ALogThatFloorsHaveFilledIsTrimmedAndStillGivesTheDirectoryBack) {
+TEST(Retention, ABoardThatFloorsHaveFilledIsTrimmedAndStillGivesTheDirectoryBack) {
   // Each record then has some tens of kB.
   const std::vector<RetentionRule> rules{{std::string(30'000, 'x') + " *", 2s}};
   for (const size_t nodes : {1, 3}) {
@@ -271,8 +271,7 @@ TEST(Retention, ALogThatFloorsHaveFilledIsTrimmedAndStillGivesTheDirectoryBack) 
     world.run_for(70s);
     size_t log_bytes = 0;
     for (const auto& [path, bytes] : world.machine("o1").disk.image()) {
-      if (absl::StrContains(path, "/seat-") || absl::StrContains(path, "/lone-log"))
-        log_bytes += path.ends_with(".log") ? bytes.size() : 0;
+      if (absl::StrContains(path, "board/")) log_bytes += path.ends_with(".log") ? bytes.size() : 0;
     }
     const auto version = [&] {
       return world.office("o1")

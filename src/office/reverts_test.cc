@@ -49,16 +49,11 @@ class RevertedNode : public testing::TestWithParam<uint64_t> {
     };
     return world.outcome_of<Result<std::string>>(begin).status();
   }
-  Status tokens_on(const NodeName& node) {
-    return world.outcome_of<Status>([&](const auto& done) {
-      world.office(node).confirm_tokens(RollCall::Voices::vouched_for, done);
-    });
-  }
 
   void expect_to_wait_for_o1() {
     for (const NodeName node : {"o2", "o3"}) {
       EXPECT_FALSE(world.read_on(node).ok()) << node;
-      EXPECT_FALSE(tokens_on(node).ok()) << node;
+      EXPECT_FALSE(world.confirm_on(node).ok()) << node;
     }
     world.run_for(5s);
     for (const NodeView& node : world.office("o3").overview().nodes) {
@@ -68,7 +63,7 @@ class RevertedNode : public testing::TestWithParam<uint64_t> {
     world.start("o1");
     for (const NodeName node : {"o2", "o3"}) {
       EXPECT_TRUE(world.eventually([&] { return world.read_on(node).ok(); })) << node;
-      EXPECT_TRUE(world.eventually([&] { return tokens_on(node).ok(); })) << node;
+      EXPECT_TRUE(world.eventually([&] { return world.confirm_on(node).ok(); })) << node;
     }
   }
 
@@ -122,7 +117,7 @@ TEST_P(RevertedNode, APauseAndAStepOfTheClockAreNoRevert) {
   lose_o1_and_heal();
   for (const NodeName node : {"o2", "o3"}) {
     EXPECT_TRUE(world.eventually([&] { return world.read_on(node).ok(); })) << node;
-    EXPECT_EQ(tokens_on(node), ok()) << node;
+    EXPECT_EQ(world.confirm_on(node), ok()) << node;
   }
 }
 

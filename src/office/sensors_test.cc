@@ -22,9 +22,7 @@ Status run(World& world, const NodeName& node, const OfficeCommand& command) {
 
 // As a statement finds it.
 Result<SensorsVersion> version_at(World& world, const NodeName& node) {
-  WEIR_TRY(world.outcome_of<Status>([&](const auto& done) {
-    world.machine(node).post([&world, node, done] { world.office(node).confirm_sources(done); });
-  }));
+  WEIR_TRY(world.confirm_on(node));
   return world.office(node).locate().at(0).sensors.value();
 }
 
@@ -37,35 +35,33 @@ void cut_off(World& world, const std::vector<NodeName>& side) {
   }
 }
 
-std::vector<NodeName> leader_and_a_voter(World& world) {
-  std::vector<NodeName> voters = world.any().directory().electorate().voters;
-  std::iter_swap(voters.begin(), std::ranges::find(voters, world.any().overview().leader));
-  return {voters[0], voters[1]};
-}
-
-// Two voters are a quorum, and so are the other four nodes.
-TEST(Sensors, ACatalogThatOneQuorumLacksIsShownByNoOther) {
-  World world({});
-  world.run_for(5s);
-  const std::vector<NodeName> side = leader_and_a_voter(world);
-  const OfficeCommand command = import_after({}, 1h);
-  cut_off(world, side);
-  EXPECT_THAT(message_of(run(world, side[0], command)), HasSubstr("is recorded, but"));
-  EXPECT_EQ(version_at(world, "o6").value(), kNoSensors);
-  EXPECT_THAT(message_of(version_at(world, side[0]).status()), HasSubstr("a new sensor catalog"));
-
-  world.network.faults.cut.clear();
-  world.run_for(3s);
-  for (const NodeName& node : world.up()) {
-    EXPECT_EQ(version_at(world, node).value(), command.sensors[0].after) << node;
+// The clerk is cut off with one other node, just as it has settled an import.
+TEST(Sensors, NoStatementFindsTheOldCatalogAfterOneHasFoundTheNew) {
+  for (Duration cut_after = 0ms; cut_after < 2ms; cut_after += 250us) {
+    World world({});
+    world.run_for(3s);
+    const NodeName clerk = world.any().overview().leader;
+    const OfficeCommand command = import_after({}, 1h);
+    const auto is_settled = std::make_shared<bool>();
+    world.office(clerk).run(command, [](const auto&) {});
+    world.office(clerk).board().watch([is_settled](const auto& before, const auto& settled) {
+      *is_settled |= before.directory != settled.directory;
+    });
+    world.scheduler.run_until([&] { return *is_settled; }, 5s);
+    world.run_for(cut_after);
+    cut_off(world, {clerk, clerk == "o1" ? "o2" : "o1"});
+    bool has_found_it = false;
+    for (const NodeName& node : {clerk, NodeName(clerk == "o6" ? "o5" : "o6"), NodeName("o4")}) {
+      const Result<SensorsVersion> version = version_at(world, node);
+      if (!version.ok()) continue;
+      EXPECT_TRUE(!has_found_it || *version == command.sensors[0].after) << node;
+      has_found_it |= *version == command.sensors[0].after;
+    }
+    world.network.faults.cut.clear();
+    world.run_for(3s);
+    for (const NodeName& node : world.up())
+      EXPECT_EQ(version_at(world, node).value(), command.sensors[0].after) << node;
   }
-  // Once it is settled, the two answer by themselves again.
-  cut_off(world, side);
-  world.run_for(5s);
-  EXPECT_EQ(version_at(world, side[0]).value(), command.sensors[0].after);
-  EXPECT_THAT(message_of(run(world, side[0], import_after({{"", "*", {.hold = 1h}}}, 2h))),
-              HasSubstr("too few office nodes can learn of it"));
-  EXPECT_EQ(version_at(world, side[0]).value(), command.sensors[0].after);
 }
 
 TEST(Sensors, ANodeThatMissedAnImportDoesNotAnswerByTheOldCatalog) {

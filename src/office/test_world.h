@@ -133,6 +133,15 @@ class World {
     }
     return pinned;
   }
+  // As a statement does for its token and its list of sources.
+  Status confirm_on(const NodeName& name) {
+    return outcome_of<Status>([&](const auto& done) {
+      machine(name).post([=, this] {
+        office(name).confirm(
+            [done](const Result<board::BoardPtr>& board) { done(board.status()); });
+      });
+    });
+  }
   Result<std::string> run(const std::string& verb, std::map<std::string, std::string> arguments) {
     return outcome_of<Result<std::string>>([&](const auto& done) {
       any().run({.verb = verb, .arguments = arguments, .actor = "ada"}, done);

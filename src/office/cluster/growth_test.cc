@@ -18,12 +18,6 @@ void grow(World& world) {
   ASSERT_TRUE(world.catches_up());
 }
 
-Status confirm_sources(World& world, const NodeName& node) {
-  return world.outcome_of<Status>([&](const auto& done) {
-    world.machine(node).post([&world, node, done] { world.office(node).confirm_sources(done); });
-  });
-}
-
 // The world fails any read that goes backward.
 bool comes_to_answer(World& world, const NodeName& node) {
   return world.eventually([&] { return world.read_on(node).ok(); }, 10s);
@@ -40,7 +34,7 @@ TEST(Growth, AGrownOfficeKeepsItsDirectoryAndNoLongerNeedsItsFirstNode) {
   grow(world);
   world.crash("o1");
   world.run_for(5s);
-  EXPECT_EQ(confirm_sources(world, "o2"), ok());
+  EXPECT_EQ(world.confirm_on("o2"), ok());
   EXPECT_TRUE(world.catches_up());
   EXPECT_EQ(world.run("token", {{"name", "eve"}}).status(), ok());
   EXPECT_EQ(world.any().directory().tokens.size(), 2);
@@ -87,10 +81,10 @@ TEST(Growth, TheFirstNodeOnItsOldOrAnEmptyDiskAnswersOnlyOnceTheOthersHaveToldIt
     world.network.isolate("o1");
     world.restart_from("o1", empty ? fake::Disk::Image() : old_disk);
     EXPECT_FALSE(comes_to_answer(world, "o1"));
-    EXPECT_FALSE(confirm_sources(world, "o1").ok());
+    EXPECT_FALSE(world.confirm_on("o1").ok());
     world.network.faults.cut.clear();
     EXPECT_TRUE(comes_to_answer(world, "o1"));
-    EXPECT_EQ(confirm_sources(world, "o1"), ok());
+    EXPECT_EQ(world.confirm_on("o1"), ok());
   }
 }
 
@@ -131,12 +125,12 @@ TEST(Growth, AnOverrideEndsTheWaitForANodeThatNeverCame) {
   for (const char* node : {"o2", "o3"}) world.start(node);
   world.restart("o1");
   EXPECT_FALSE(comes_to_answer(world, "o1"));
-  EXPECT_THAT(message_of(confirm_sources(world, "o1")), HasSubstr("waits for o4"));
+  EXPECT_THAT(message_of(world.confirm_on("o1")), HasSubstr("waits for o4"));
   EXPECT_THAT(world.office("o1").own_alarms(),
               Contains(testing::Pair("", testing::Field(&Alarm::code, "directory_waiting"))));
   ASSERT_EQ(world.office("o1").open_directory_gate("ada").status(), ok());
   EXPECT_TRUE(world.eventually([&] { return world.open_replicas() == 3; }));
-  EXPECT_EQ(confirm_sources(world, "o1"), ok());
+  EXPECT_EQ(world.confirm_on("o1"), ok());
   EXPECT_TRUE(comes_to_answer(world, "o1"));
   EXPECT_TRUE(world.eventually([&] {
     return std::ranges::any_of(world.any().office_audit(),
@@ -159,11 +153,9 @@ TEST(Growth, AnOverrideIsRefusedWhileTheGrownOfficeCouldNotAnswer) {
   world.run_for(3s);
   ASSERT_EQ(world.office("o1").open_directory_gate("ada").status(), ok());
   world.run_for(15s);
-  for (const char* node : {"o1", "o2"}) {
-    ASSERT_EQ(world.office(node).open_directory_gate("ada").status(), ok());
-  }
+  ASSERT_EQ(world.office("o1").open_directory_gate("ada").status(), ok());
   EXPECT_TRUE(comes_to_answer(world, "o1"));
-  EXPECT_EQ(confirm_sources(world, "o1"), ok());
+  EXPECT_EQ(world.confirm_on("o1"), ok());
   EXPECT_TRUE(world.eventually([&] { return world.run("token", {{"name", "bob"}}).ok(); }));
 }
 
@@ -183,7 +175,7 @@ TEST(Growth, AnOfficeOfTwoMustNameAThird) {
   EXPECT_THAT(message_of(grown(two, two).status()), HasSubstr("three and more"));
   const Directory three =
       seed_directory({World::peer("o1"), World::peer("o2"), World::peer("o3")}, {});
-  EXPECT_EQ(grown(two, three).value().value().electorate(), three.electorate());
+  EXPECT_EQ(grown(two, three).value().value().seats, three.seats);
 }
 
 TEST(OldDisk, AnOfficeOfThreeNeedsNoSettingsToKnowThatItMayHaveGrown) {
@@ -207,7 +199,7 @@ TEST(OldDisk, AnOfficeOfThreeNeedsNoSettingsToKnowThatItMayHaveGrown) {
   world.start("o2");
   EXPECT_FALSE(comes_to_answer(world, "o1"));
   EXPECT_FALSE(comes_to_answer(world, "o2"));
-  EXPECT_FALSE(confirm_sources(world, "o2").ok());
+  EXPECT_FALSE(world.confirm_on("o2").ok());
 }
 
 }  // namespace

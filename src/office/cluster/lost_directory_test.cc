@@ -28,6 +28,14 @@ class LostDirectory : public testing::Test {
 
   fake::Disk& disk() { return world.machine("o1").disk; }
 
+  void damage_the_board() {
+    for (const auto& [path, bytes] : disk().image()) {
+      if (path.starts_with("/data/lone-board/") && path.ends_with(".log"))
+        return disk().flip_bit(path, 800);
+    }
+    FAIL();
+  }
+
   void grow() {
     for (const char* node : {"o2", "o3"}) world.list_in_settings(node);
     for (const NodeName& node : kThree) world.start(node);
@@ -60,25 +68,25 @@ class LostDirectory : public testing::Test {
   World world{{.nodes = 1, .office = {.access_file = "/access"}}};
 };
 
-TEST_F(LostDirectory, WithWrongBytesComesBackFromTheLog) {
+TEST_F(LostDirectory, WithWrongBytesComesBackFromTheBoard) {
   disk().flip_bit("/data/directory", 400);
   world.start("o1");
   expect_the_same_office();
 }
 
-TEST_F(LostDirectory, WithWrongBytesComesBackFromTheLogAsTheOfficeGrows) {
+TEST_F(LostDirectory, WithWrongBytesComesBackFromTheBoardAsTheOfficeGrows) {
   disk().flip_bit("/data/directory", 400);
   grow();
   expect_the_same_office();
 }
 
-TEST_F(LostDirectory, ThatIsMissingComesBackFromTheLogAsTheOfficeGrows) {
+TEST_F(LostDirectory, ThatIsMissingComesBackFromTheBoardAsTheOfficeGrows) {
   ASSERT_EQ(disk().remove("/data/directory"), ok());
   grow();
   expect_the_same_office();
 }
 
-TEST_F(LostDirectory, OfAnOfficeThatHasGrownComesFromTheNewLogAndNotTheOld) {
+TEST_F(LostDirectory, OfAnOfficeThatHasGrownComesFromTheNewBoardAndNotTheOld) {
   grow();
   ASSERT_EQ(world.run("enrol", {{"source", "s03"}, {"key", World::key_of("s03")}}).status(), ok());
   for (const NodeName& node : kThree) {
@@ -91,16 +99,23 @@ TEST_F(LostDirectory, OfAnOfficeThatHasGrownComesFromTheNewLogAndNotTheOld) {
   EXPECT_TRUE(world.office("o1").directory().sources.contains("s03"));
 }
 
-TEST_F(LostDirectory, WithNoLogIsNotFoundedOver) {
+TEST_F(LostDirectory, WithNoBoardIsNotFoundedOver) {
   disk().flip_bit("/data/directory", 400);
-  ASSERT_EQ(disk().remove("/data/lone-log"), ok());
+  ASSERT_EQ(disk().remove("/data/lone-board"), ok());
   expect_no_new_office("/data/directory is damaged");
 }
 
-TEST_F(LostDirectory, WithADamagedLogIsNotFoundedOver) {
+TEST_F(LostDirectory, WithADamagedBoardIsNotFoundedOver) {
   disk().flip_bit("/data/directory", 400);
-  disk().flip_bit("/data/lone-log/state", 100);
-  expect_no_new_office("/data/lone-log/state");
+  damage_the_board();
+  expect_no_new_office("/data/lone-board");
+}
+
+TEST_F(LostDirectory, ADamagedBoardIsFoundedAgainFromTheDirectory) {
+  damage_the_board();
+  world.start("o1");
+  expect_the_same_office();
+  EXPECT_EQ(world.run("token", {{"name", "bob"}}).status(), ok());
 }
 
 }  // namespace

@@ -25,7 +25,7 @@ class OfficeBoard {
 
   board::Node& node() { return node_; }
   const board::Node& node() const { return node_; }
-  // Call it before the loop runs. The node's directory may be ahead of those boards, or behind.
+  // The node's directory may be ahead of those boards, or behind.
   void watch(board::Node::Listener listener) { listeners_.push_back(std::move(listener)); }
   // That of `node().latest()`.
   const Directory& settled_directory() const { return settled_.get(); }

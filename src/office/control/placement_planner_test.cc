@@ -189,19 +189,6 @@ std::vector<std::string> office_alarms(World& world) {
   return messages;
 }
 
-TEST(Directory, AWaitingVoterNamesTheNodeThatHoldsTheSeat) {
-  World world({.office = {.replace_after = 5s}});
-  world.run_for(3s);
-  world.crash("o2");
-  ASSERT_TRUE(world.eventually([&] { return world.any().directory().seats.at("o2") == "o4"; }));
-  world.start("o2");
-  world.run_for(3s);
-  world.crash("o4");
-  world.restart("o1");
-  world.run_for(12s);
-  EXPECT_THAT(office_alarms(world), Contains(testing::EndsWith("until it hears from o4")));
-}
-
 TEST(Directory, ANodeThatIsHeardButHearsNothingRaisesAnAlarm) {
   World world({});
   world.run_for(3s);

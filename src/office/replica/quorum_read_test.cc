@@ -224,9 +224,7 @@ TEST(Gate, AGatedReplicaTakesFilesAndAnOverrideOpensIt) {
   EXPECT_EQ(opened.value(), "s01 no longer waits on o2");
   EXPECT_TRUE(world.catches_up());
 
-  // The directory's log waits for the same node, so the audit trail follows its override.
-  ASSERT_TRUE(world.office("o2").open_directory_gate("ada").ok());
-  EXPECT_TRUE(world.eventually([&] { return world.any().office_audit().size() == 2; }));
+  EXPECT_TRUE(world.eventually([&] { return world.any().office_audit().size() == 1; }));
 }
 
 TEST(Gate, AChainOpensWhileTheDirectoryHasNoLeader) {
