@@ -39,6 +39,8 @@ Result<Kept> Storage::open(bool may_forget) {
                                                             .cut_at_bad_sector = may_forget,
                                                             .room_bytes = kRoomBytes},
                                                            visit);
+  // A node must start on a full disk too. `save` tries again.
+  if (absl::IsResourceExhausted(log.status()) && whole_bytes_ == 0) return last_;
   if (!log.ok()) return at(folder_, log.status());
   log_ = *std::move(log);
   if (!log_->damage().ok()) {
@@ -51,6 +53,7 @@ Result<Kept> Storage::open(bool may_forget) {
 Status Storage::save(const Kept& kept) {
   // What it finds does not matter, since `kept` takes its place.
   if (!log_) WEIR_TRY(open(true).status());
+  if (!log_) return no_space("{}: the disk is full", folder_);
   Status saved = append(kept);
   if (!saved.ok()) log_.reset();
   return saved;

@@ -38,6 +38,17 @@ class StorageTest : public testing::Test {
   BoardPtr first_ = board_of({{{"a", {}}}, {"a"}, 1, share("first")});
 };
 
+TEST_F(StorageTest, OpensOnADiskThatWasFullFromTheFirst) {
+  disk_.faults.capacity_bytes = 0;
+  Storage storage(disk_, "/board");
+  EXPECT_EQ(storage.open(true).value(), Kept{});
+  const Kept kept{{1, 1}, next_board(*first_), false};
+  EXPECT_TRUE(absl::IsResourceExhausted(storage.save(kept)));
+  disk_.faults = {};
+  ASSERT_EQ(storage.save(kept), ok());
+  EXPECT_EQ(Storage(disk_, "/board").open(true).value(), kept);
+}
+
 TEST_F(StorageTest, ADeltaLeadsFromAnyBoardToAnyOther) {
   std::vector<BoardPtr> boards{blank_board(), first_};
   while (boards.size() < 300) {
