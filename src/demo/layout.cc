@@ -104,7 +104,7 @@ class Planner {
     SitePlan gateways = relays;
     if (layout_.shape.gateways) substation.gateway = add_gateway(gateways);
 
-    // 3, 0, 4, 1, 5, 2. The first chain is the one that people break, so it spares the voters.
+    // 3, 0, 4, 1, 5, 2. The first chain is the one that people break, so it spares the first nodes.
     const size_t lands_on = (3 + index * 3 + index / 2) % kOfficeNodes;
     boost::json::array outboxes;
     for (size_t diode = 1; diode <= layout_.shape.diodes; ++diode) {

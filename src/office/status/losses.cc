@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "board/quorum.h"
+#include "office/cluster/roster.h"
 #include "office/cluster/zones.h"
 
 namespace weir::office {
