@@ -144,6 +144,13 @@ struct Electorate {
   bool operator==(const Electorate&) const = default;
 };
 
+struct RetiredHeir {
+  NodeName former;
+  uint64_t former_tenure = 0;
+  uint64_t boot = 0;
+};
+using RetiredHeirs = wire::Retired<std::map<NodeName, RetiredHeir>>;
+
 // The ids of the plants' keys that this office's own commands have been about. It may have learned
 // of other revocations and retirements from its machines' notes, as after a restore.
 struct KeyCommands {
@@ -164,7 +171,7 @@ struct Directory {
   Access access;  // outranks `tokens` and each source's keys
   // Those of versions that a quorum of stale nodes could still go by.
   std::vector<Electorate> earlier;
-  wire::Retired<bool> heirs;
+  RetiredHeirs heirs;
   tagged::Vital<SensorEdits> sensors = {SensorEdits()};
   wire::Retired<bool> sensors_awaited;
   ColdRecord cold;
@@ -207,7 +214,7 @@ struct Patch {
   Access access;
   bool settles_electorate = false;  // no quorum can go by an earlier one any more
   std::optional<AuditEvent> event;
-  wire::Retired<bool> heirs;
+  RetiredHeirs heirs;
   tagged::Vital<SensorEdits> sensors = {SensorEdits()};
   wire::Retired<bool> settles_sensors;
   std::map<std::string, RetentionRecord> retentions;  // by source

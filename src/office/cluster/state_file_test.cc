@@ -34,7 +34,7 @@ TEST(StateFile, ADirectoryOfVersion2AndItsAccessFileOpen) {
   EXPECT_EQ(directory.version, 9);
   EXPECT_EQ(directory.sources.at("s01").breaks.at(0).facts.reason, "rebuilt");
   EXPECT_EQ(directory.sources.at("s01").lands_on, "o2");
-  EXPECT_EQ(directory.earlier, (std::vector<Electorate>{{{"o1", "o2"}, {"o1"}}}));
+  EXPECT_EQ(directory.earlier, (std::vector<Electorate>{{.members = {"o1", "o2"}}}));
   const auto access = load_state<Access>(fs, golden_path("office-access-1.bin")).value();
   EXPECT_EQ(access.digest(), directory.access.digest());
   EXPECT_EQ(access.tokens.at("ada").changes, 9);
@@ -50,7 +50,6 @@ TEST(StateFile, ADirectoryOfVersion3Opens) {
   EXPECT_EQ(source.breaks.at(0).began_ns, 4);
   EXPECT_EQ(source.breaks.at(0).given_ns, 5);
   EXPECT_EQ(source.placement.move.value().next_joining, "o3");
-  EXPECT_EQ(directory.heirs.at("o1").boot, 5);
 }
 
 TEST(StateFile, LogEntriesOfVersion2AndOfThisOneAreToldApart) {

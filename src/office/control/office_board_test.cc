@@ -5,7 +5,7 @@ namespace {
 
 Result<board::BoardPtr> pass_barrier(World& world, const NodeName& node) {
   return world.outcome_of<Result<board::BoardPtr>>(
-      [&](const auto& done) { world.office(node).pass_barrier(done); });
+      [&](const auto& done) { world.office(node).confirm(done); });
 }
 
 TEST(OfficeBoard, CarriesTheMembersAndTheReplicas) {
