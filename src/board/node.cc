@@ -185,20 +185,43 @@ void Node::tell_listener() {
   listener_(*before, *settled);
 }
 
+// Empty while it is not known. A clerk's term often ends just as it proposes, since only that shows
+// it that a keeper stood while it was cut off. The first board of a later term then tells.
+std::optional<Status> Node::outcome_of(Editing& editing) {
+  if (core_->has_settled(*editing.proposed)) return ok();
+  const Desk* desk = core_->desk();
+  if (desk != nullptr && desk->clerk().term() == editing.proposed->term) return std::nullopt;
+  const Status unknown = unavailable("the office's clerk has changed");
+  if (!editing.entry) return unknown;
+  if (told_->id.term <= editing.proposed->term) {
+    if (!editing.in_doubt_since) editing.in_doubt_since = runtime_.now();
+    const bool gives_up = runtime_.now() - *editing.in_doubt_since >= options_.barrier_timeout;
+    return gives_up ? std::optional(unknown) : std::nullopt;
+  }
+  const Directory& directory = *told_->directory;
+  if (directory.version >= editing.version) {
+    const uint64_t later = directory.version - editing.version;
+    if (later >= directory.entries.size()) return unknown;
+    if (*directory.entries[directory.entries.size() - 1 - later] == *editing.entry) return ok();
+  }
+  return not_made("the office's clerk has changed");
+}
+
 // True if the core has more to do.
 bool Node::advance_edits() {
   while (!edits_.empty()) {
     Editing& first = edits_.front();
     const Desk* desk = core_->desk();
     Status failure;
-    if (first.proposed && core_->has_settled(*first.proposed)) {
-      queue_.add(std::move(first.done));
-      edits_.pop_front();
-      return true;
-    }
     if (first.proposed) {
-      if (desk != nullptr && desk->clerk().term() == first.proposed->term) return false;
-      failure = unavailable("the office's clerk has changed");
+      const std::optional<Status> outcome = outcome_of(first);
+      if (!outcome) return false;
+      if (outcome->ok()) {
+        queue_.add(std::move(first.done));
+        edits_.pop_front();
+        return true;
+      }
+      failure = *outcome;
     } else if (desk == nullptr || !desk->is_in_office()) {
       failure = unavailable("{} is not the office's clerk", environment_.transport.self());
     } else if (!core_->may_edit()) {
@@ -208,6 +231,8 @@ bool Node::advance_edits() {
       const Result<BoardId> id = edit.ok() ? core_->edit(*edit, runtime_.now()) : edit.status();
       if (id.ok()) {
         first.proposed = *id;
+        first.entry = edit->directory_entry;
+        first.version = desk->clerk().board()->directory->version;
         return true;
       }
       failure = id.status();

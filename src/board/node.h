@@ -20,6 +20,9 @@
 
 namespace weir::board {
 
+// Another clerk, or this one in a new term, has gone on without the edit.
+inline constexpr ErrorMaker<absl::StatusCode::kAborted> not_made;
+
 class Node {
  public:
   struct Options {
@@ -71,7 +74,7 @@ class Node {
   void withdraw(const std::string& chain);
 
   // For the clerk. `done` gets a board with the edit, once every later statement will see it. After
-  // `unavailable`, the edit may yet take effect.
+  // `unavailable`, the edit may yet take effect. After `not_made`, it never will.
   void edit(Planner planner, Callback<Result<BoardPtr>> done);
 
   // The machine may have been reverted with its memory. The node is gated, as after a start.
@@ -95,6 +98,9 @@ class Node {
     Planner planner;
     Callback<Result<BoardPtr>> done;
     std::optional<BoardId> proposed;
+    SharedBytes entry;  // that it adds to the directory, as that version
+    uint64_t version = 0;
+    std::optional<Duration> in_doubt_since;
   };
 
   uint64_t draw_boot();
@@ -106,6 +112,7 @@ class Node {
   void write();
   void tell_listener();
   bool advance_edits();
+  std::optional<Status> outcome_of(Editing& editing);
 
   Environment environment_;
   Runtime& runtime_;

@@ -17,6 +17,7 @@ constexpr uint64_t kTicksPerSurvey = 8;
 constexpr uint64_t kTicksPerDiskCheck = 20;
 constexpr Duration kCommandTimeout = 8s;
 constexpr Duration kClerkPatience = 1800ms;  // outlasts an election
+constexpr int kClerksTriedMax = 3;
 // The roster's clock moves once a report, and a last report may still be on its way.
 constexpr Duration kSilenceUnseen = 2 * Roster::kReportEvery;
 constexpr Duration kGateTimeout = 2s;
@@ -365,24 +366,28 @@ void Office::read_office_audit(Callback<Result<std::vector<AuditEvent>>> done) {
 
 void Office::run(const OfficeCommand& command, Calls::Respond<OfficeCommand> done) {
   client_seen_at_ = environment_.runtime.now();
-  send_to_clerk(command, environment_.runtime.now(), std::move(done));
+  send_to_clerk(command, environment_.runtime.now(), 1, std::move(done));
 }
 
 // A command that got no answer cannot safely be sent again, and the likeliest time for one is just
 // after a node has died. So it goes only to a clerk that has reported since it was given.
-void Office::send_to_clerk(const OfficeCommand& command, Duration given_at,
+void Office::send_to_clerk(const OfficeCommand& command, Duration given_at, int tries,
                            Calls::Respond<OfficeCommand> done) {
   const Duration waited = environment_.runtime.now() - given_at;
   for (const auto& [node, record] : directory().nodes) {
     const NodeReport* report = roster_.report_of(node);
     if (report != nullptr && report->leads && roster_.silent_for(node) + kSilenceUnseen < waited) {
-      return calls_.call(node, command, kCommandTimeout,
-                         [done = std::move(done)](Result<std::string> outcome) mutable {
-                           if (!absl::IsUnavailable(outcome.status()))
-                             return done(std::move(outcome));
-                           done(unavailable("{}; unless `audit` shows this change, try again",
-                                            message_of(outcome.status())));
-                         });
+      return calls_.call(
+          node, command, kCommandTimeout,
+          [=, this, done = std::move(done)](Result<std::string> outcome) mutable {
+            const bool is_undone = absl::IsAborted(outcome.status());
+            if (is_undone && tries < kClerksTriedMax)
+              return send_to_clerk(command, environment_.runtime.now(), tries + 1, std::move(done));
+            if (is_undone) return done(unavailable("the office's clerk keeps changing; try again"));
+            if (!absl::IsUnavailable(outcome.status())) return done(std::move(outcome));
+            done(unavailable("{}; unless `audit` shows this change, try again",
+                             message_of(outcome.status())));
+          });
     }
   }
   if (waited >= kClerkPatience) {
@@ -390,7 +395,7 @@ void Office::send_to_clerk(const OfficeCommand& command, Duration given_at,
                             fmt::join(roster_.board().keepers().all(), ", ")));
   }
   environment_.runtime.after(Roster::kReportEvery, [=, this, done = std::move(done)]() mutable {
-    send_to_clerk(command, given_at, std::move(done));
+    send_to_clerk(command, given_at, tries, std::move(done));
   });
 }
 

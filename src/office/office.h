@@ -134,7 +134,7 @@ class Office final : public Sources {
   void send_to(const std::set<NodeName>& due);
   void receive_report(bool is_proven, const NodeName& from, std::string_view message);
   void audit_gate(const std::string& source, const std::string& nodes, const std::string& actor);
-  void send_to_clerk(const OfficeCommand& command, Duration given_at,
+  void send_to_clerk(const OfficeCommand& command, Duration given_at, int tries,
                      Calls::Respond<OfficeCommand> done);
   void run_until_done(const OfficeCommand& command);
 

@@ -242,22 +242,23 @@ void confirm(World& world, Duration keep) {
   ASSERT_TRUE(floor_rises_on(world, "o1"));
 }
 
-TEST(Retention, NothingExpiresWithoutALeaderAndNothingComesBack) {
+TEST(Retention, NothingExpiresWithoutAClerkAndNothingComesBack) {
   World world({.sources = {"s01", "s02"}, .adjust = [](const NodeName&, OfficeOptions& options) {
                  options.chain.store.retention = 5s;
                }});
   const auto floor = [&] { return world.office("o4").replica("s02")->store().floor().position; };
   world.run_for(15s);
-  for (const char* voter : {"o1", "o2"}) world.crash(voter);
+  std::vector<NodeName> others = world.up();
+  for (const NodeName& node : world.replicas("s02")) std::erase(others, node);
+  for (const NodeName& node : others) world.crash(node);
   world.run_for(5s);
   const Position before = floor();
   ASSERT_GT(before, Position{});
   for (const NodeName& node : world.replicas("s02")) world.restart(node);
   world.run_for(15s);
-  EXPECT_EQ(world.read("s02").status(), ok());
   EXPECT_EQ(floor(), before);
-  for (const char* voter : {"o1", "o2"}) world.start(voter);
-  EXPECT_TRUE(world.eventually([&] { return floor() > before; }));
+  for (const NodeName& node : others) world.start(node);
+  EXPECT_TRUE(world.eventually([&] { return floor() > before && world.read("s02").ok(); }));
 }
 
 TEST(Retention, ABoardThatFloorsHaveFilledIsTrimmedAndStillGivesTheDirectoryBack) {

@@ -32,7 +32,7 @@ std::optional<Patch> formats_in_use(const Directory& directory) {
 }  // namespace
 
 void DirectoryClerk::run(OfficeCommand command, Calls::Respond<OfficeCommand> done) {
-  if (!leads()) return done(unavailable("the office has a new clerk"));
+  if (!leads()) return done(board::not_made("the office has a new clerk"));
   if (waiting_.size() >= kCommandsMax) return done(unavailable("too many commands are waiting"));
   waiting_.push_back({std::move(command), std::move(done), runtime_.now() + kCommandWaitMax});
   work();
@@ -40,8 +40,10 @@ void DirectoryClerk::run(OfficeCommand command, Calls::Respond<OfficeCommand> do
 
 void DirectoryClerk::tick() {
   landings_.observe(directory_, roster_);
+  for (; !waiting_.empty() && !leads(); waiting_.pop_front())
+    waiting_.front().done(board::not_made("the office has a new clerk"));
   for (; !waiting_.empty() && waiting_.front().deadline <= runtime_.now(); waiting_.pop_front())
-    waiting_.front().done(unavailable("the office is busy, or has lost its clerk"));
+    waiting_.front().done(unavailable("the office's clerk is busy"));
   for (Order& order : std::exchange(spreading_, {})) {
     if (!answer_if_spread(order)) spreading_.push_back(std::move(order));
   }
@@ -151,7 +153,7 @@ std::optional<Patch> DirectoryClerk::enrolment_from_settings() const {
 
 std::optional<Patch> DirectoryClerk::chore(const board::Board& last) {
   std::optional<Patch> patch = formats_in_use(directory_);
-  if (!patch) patch = keeper_chore(directory_, *last.roster);
+  if (!patch) patch = keeper_chore(directory_, *last.roster, roster_);
   if (!patch) patch = enrolment_from_settings();
   if (!patch) patch = landings_.news(directory_, roster_);
   const bool searches = runtime_.now() >= search_at_;
@@ -173,7 +175,7 @@ bool DirectoryClerk::answer_if_spread(Order& order) {
     const NodeReport* report = roster_.report_of(node.first);
     return report != nullptr && report->directory_version < order.version;
   };
-  if (directory_.version < order.version) return false;
+  if (directory_.version < order.version && directory_.seats.size() == 1) return false;
   if (overdue < 0s && std::ranges::any_of(directory_.nodes, lags)) return false;
   const Status in_force = order.in_force_at ? ok() : check_in_force(order);
   if (in_force.ok()) {

@@ -28,6 +28,7 @@ class DirectoryClerk {
   void adopt() { work(); }
   // Answers once every later statement will see the change. A revocation may fail after that, if it
   // could still be undone or a key could still sign (key_witnesses.h). It then stays in force.
+  // After board::not_made, the command may be given again.
   void run(OfficeCommand command, Calls::Respond<OfficeCommand> done);
   bool leads() const { return board_.node().state().is_clerk; }
 

@@ -117,6 +117,21 @@ TEST(DirectoryClerk, AClerkWhoseDiskHangsLeavesCommandsToAnother) {
   EXPECT_EQ(world.run("drain-node", {{"node", clerk}}).status(), ok());
 }
 
+// A keeper that was cut off has claimed a higher term, which the clerk learns from its next vote.
+TEST(DirectoryClerk, TheFirstCommandAfterAKeeperHasReturnedSucceedsOnce) {
+  for (const size_t nodes : {3, 6}) {
+    for (size_t node = 1; node <= nodes; ++node) {
+      World world({.nodes = nodes, .sources = {}});
+      world.run_for(3s);
+      world.network.isolate(fmt::format("o{}", node));
+      world.run_for(3s);
+      world.network.faults.cut.clear();
+      EXPECT_EQ(revoke(world), ok()) << node << " of " << nodes;
+      EXPECT_EQ(std::ranges::count(world.any().office_audit(), "token", &AuditEvent::action), 1);
+    }
+  }
+}
+
 // Each clerk proposes a directory with an origin of its own.
 TEST(DirectoryClerk, AnOfficeThatSeveralClerksTriedToFoundTakesCommandsAfterARestart) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
@@ -159,8 +174,9 @@ TEST(DirectoryClerk, TwoOfSixGoOnOnlyByAnOverrideWhichIsAuditedAndTheRestRejoin)
   EXPECT_THAT(world.office("o5").own_alarms(),
               Contains(testing::Pair("", Field(&Alarm::code, "directory_waiting"))));
   ASSERT_EQ(world.office("o5").open_directory_gate("ada").status(), ok());
-  EXPECT_TRUE(takes_a_revocation(world));
-  world.run_for(3s);
+  // The four could be restored without it.
+  EXPECT_THAT(message_of(revoke(world)), HasSubstr("is in force, but too few machines"));
+  expect_all_to_confirm(world, "bob");
   for (const char* action : {"override", "quorum lost"})
     EXPECT_EQ(std::ranges::count(world.any().office_audit(), action, &AuditEvent::action), 1);
 

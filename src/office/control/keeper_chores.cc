@@ -8,7 +8,9 @@
 
 namespace weir::office {
 
-std::optional<Patch> keeper_chore(const Directory& directory, const board::Roster& roster) {
+std::optional<Patch> keeper_chore(const Directory& directory, const board::Roster& roster,
+                                  const Roster& nodes) {
+  constexpr Duration kGoneAfter = 10s;
   const board::Nodes& keepers = roster.keepers.present;
   if (roster.doubted != board::Term{} && roster.doubted != directory.doubted) {
     const std::string detail = fmt::format(
@@ -20,11 +22,11 @@ std::optional<Patch> keeper_chore(const Directory& directory, const board::Roste
                  .doubted = roster.doubted};
   }
   const auto spare = std::ranges::find_if(keepers, [&](const NodeName& node) {
-    return directory.nodes.contains(node) && !directory.seat_of(node);
+    return directory.nodes.contains(node) && !directory.seat_of(node) && nodes.is_up(node);
   });
   if (spare == keepers.end() || directory.seats.size() == 1) return std::nullopt;
   for (const auto& [seat, holder] : directory.seats) {
-    if (!roster.keepers.has(holder))
+    if (!roster.keepers.has(holder) || nodes.silent_for(holder) >= kGoneAfter)
       return Patch{.based_on = directory.version, .seats = {{seat, *spare}}};
   }
   return std::nullopt;

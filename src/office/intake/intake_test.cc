@@ -248,9 +248,9 @@ TEST(Landing, APileLongerThanTheBudgetIsWorkedOffBehindNewFiles) {
 TEST(Landing, APausedChainsPileHoldsUpNoOtherChains) {
   World world({.office = kWithLanding, .budget = kWithoutATail});
   world.run_for(2s);
-  // A new chain takes nothing until most nodes have saved its enrolment.
-  for (const char* node : {"o3", "o4", "o5", "o6"})
-    world.machine(node).disk.faults.capacity_bytes = 0;
+  // A new chain takes nothing until its replicas are open.
+  for (const NodeName& node : world.up())
+    world.machine(node).disk.faults.full_under = "/chains/s09";
   world.link().loss = world.link("s09").loss = 1;
   ASSERT_EQ(world.run("enrol", {{"source", "s09"}, {"key", World::key_of("s09")}}).status(), ok());
   world.start_plant("s09");
