@@ -1,8 +1,13 @@
 // A keeper's state on its disk (docs/internals/formats/board.md). Every call blocks on the disk,
 // and none is thread-safe.
+//
+// It writes over two files in turn, and so needs no new room. A keeper whose disk is full must go
+// on voting for the points of other nodes' chains, and for the command that makes room.
 #pragma once
 
-#include "base/record_log.h"
+#include <array>
+
+#include "base/file_system.h"
 #include "board/keeper.h"
 
 namespace weir::board {
@@ -17,14 +22,23 @@ class Storage {
   Status save(const Kept& kept);
 
  private:
-  Status append(const Kept& kept);
+  std::string path_of(size_t side) const;
+  Status secure_found();
+  Status open_files();
+  Status begin_run(const Kept& kept);
+  Status write(File& file, uint64_t offset, const std::string& record);
+  void hold_room(uint64_t whole_bytes);
 
   FileSystem& fs_;
   std::string folder_;
-  std::unique_ptr<RecordLog> log_;  // null after a failure
+  std::array<std::shared_ptr<File>, 2> files_;  // null until the first save
   Kept last_;
-  uint64_t whole_bytes_ = 0;  // of the last whole board
-  uint64_t delta_bytes_ = 0;  // since then
+  size_t side_ = 1;   // of the file that has `last_`
+  uint64_t run_ = 0;  // the highest number that either file may have
+  // Where the next record goes. Empty after `open` and after a failure, which end the run.
+  std::optional<uint64_t> end_;
+  // The last record that `open` has found, by its offset, until it is known to be durable.
+  std::optional<std::pair<uint64_t, std::string>> doubtful_;
 };
 
 }  // namespace weir::board

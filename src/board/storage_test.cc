@@ -115,12 +115,67 @@ TEST_F(StorageTest, ItGoesOnAfterAFailedSync) {
   EXPECT_EQ(whole(*Storage(disk_, "/board").open(false).value().board), whole(*kept.board));
 }
 
+TEST_F(StorageTest, PointsGoOnForGoodOnAFullDiskAndLeaveRoomForACommand) {
+  Storage storage(disk_, "/board");
+  Kept kept{{}, next_board(*first_)};
+  ASSERT_EQ(storage.save(kept), ok());
+  disk_.faults.capacity_bytes = 1;
+  for (int count = 0; count < 20'000; ++count) {
+    Board draft = *kept.board;
+    Chain chain = draft.chains[0];
+    chain.point = {chain.point.position + 1, chance_.random()};
+    draft.chains.set(0, chain);
+    if (count == 19'999) ASSERT_EQ(apply({share(std::string(30'000, 'c'))}, draft), ok());
+    kept.board = seal(draft, {1, 1}, kept.board->id.number + 1, *kept.board);
+    ASSERT_EQ(storage.save(kept), ok()) << count;
+  }
+  disk_.lose_power();
+  EXPECT_EQ(whole(*Storage(disk_, "/board").open(false).value().board), whole(*kept.board));
+}
+
+// A process that is killed leaves its unsynced writes to be read, and perhaps lost later.
+TEST_F(StorageTest, WhatAStartHasFoundOutlastsAPowerCut) {
+  Kept kept{{}, first_};
+  for (int life = 0; life < 300; ++life) {
+    Storage storage(disk_, "/board");
+    ASSERT_TRUE(storage.open(false).ok());
+    disk_.faults.sync_failure = 0.4;
+    do {
+      kept.board = next_board(*kept.board);
+    } while (storage.save(kept).ok());
+    disk_.faults = {};
+    const Kept found = Storage(disk_, "/board").open(false).value();
+    disk_.lose_power();
+    ASSERT_EQ(Storage(disk_, "/board").open(false).value(), found) << life;
+  }
+}
+
+TEST_F(StorageTest, AFlippedBitInAnySyncedRecordIsNoticed) {
+  Storage storage(disk_, "/board");
+  Kept kept{{}, first_};
+  for (int count = 0; count < 200; ++count) {
+    kept.board = next_board(*kept.board);
+    ASSERT_EQ(storage.save(kept), ok());
+  }
+  size_t noticed = 0;
+  for (int flip = 0; flip < 300; ++flip) {
+    const std::string path = fmt::format("/board/{}", flip % 2);
+    const uint64_t bit = chance_.below(8 * (flip < 20 ? 40 : disk_.image().at(path).size()));
+    disk_.flip_bit(path, bit);
+    const Result<Kept> found = Storage(disk_, "/board").open(false);
+    EXPECT_TRUE(absl::IsDataLoss(found.status()) || found.value() == kept) << path << " " << bit;
+    noticed += found.ok() ? 0 : 1;
+    disk_.flip_bit(path, bit);
+  }
+  EXPECT_GT(noticed, 10);
+}
+
 TEST_F(StorageTest, DamageIsAnOldDiskOnlyWhereThereArePeers) {
   Storage storage(disk_, "/board");
   ASSERT_TRUE(storage.open(false).ok());
   ASSERT_TRUE(storage.save({{}, first_}).ok());
   ASSERT_TRUE(storage.save({{}, next_board(*first_)}).ok());
-  disk_.flip_bit("/board/00000000000000000001.log", 8 * 60);
+  disk_.flip_bit("/board/0", 8 * 60);
   EXPECT_TRUE(absl::IsDataLoss(Storage(disk_, "/board").open(false).status()));
   EXPECT_EQ(Storage(disk_, "/board").open(true).value(), Kept{});
 }

@@ -272,7 +272,7 @@ TEST(Retention, ABoardThatFloorsHaveFilledIsTrimmedAndStillGivesTheDirectoryBack
     world.run_for(70s);
     size_t log_bytes = 0;
     for (const auto& [path, bytes] : world.machine("o1").disk.image()) {
-      if (absl::StrContains(path, "board/")) log_bytes += path.ends_with(".log") ? bytes.size() : 0;
+      if (absl::StrContains(path, "board/")) log_bytes += bytes.size();
     }
     const auto version = [&] {
       return world.office("o1")

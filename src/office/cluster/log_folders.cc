@@ -29,8 +29,6 @@ Status replay(Environment environment, const std::string& folder, Directory& dir
 }  // namespace
 
 Result<board::BoardPtr> load_board(FileSystem& fs, const std::string& data_folder, bool is_alone) {
-  WEIR_ASSIGN(const std::vector<std::string> names, fs.list(data_folder));
-  if (std::ranges::count(names, board_folder(is_alone)) == 0) return board::blank_board();
   board::Storage storage(fs, fmt::format("{}/{}", data_folder, board_folder(is_alone)));
   WEIR_ASSIGN(const board::Kept kept, storage.open(!is_alone));
   return kept.board;

@@ -29,11 +29,8 @@ class LostDirectory : public testing::Test {
   fake::Disk& disk() { return world.machine("o1").disk; }
 
   void damage_the_board() {
-    for (const auto& [path, bytes] : disk().image()) {
-      if (path.starts_with("/data/lone-board/") && path.ends_with(".log"))
-        return disk().flip_bit(path, 800);
-    }
-    FAIL();
+    for (const char* path : {"/data/lone-board/0", "/data/lone-board/1"})
+      disk().flip_bit(path, 400);
   }
 
   void grow() {

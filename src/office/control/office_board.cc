@@ -57,11 +57,11 @@ Status OfficeBoard::load() {
   if (const Status loaded = node_.load(); !loaded.ok()) {
     if (!is_damage(loaded) || copy_.get().version == 0) return loaded;
     log::warning("{}. The board begins again from the directory", message_of(loaded));
-    WEIR_ASSIGN(std::vector<std::string> names, fs_.list(options_.folder));
-    // From the first on, so that a crash leaves no earlier board.
-    std::ranges::sort(names);
-    for (const std::string& name : names) WEIR_TRY(fs_.remove(options_.folder + "/" + name));
-    WEIR_TRY(fs_.sync_folder(options_.folder));
+    // At once, so that a crash leaves no earlier board.
+    const std::string aside = options_.folder + ".damaged";
+    WEIR_TRY(fs_.remove(aside));
+    WEIR_TRY(fs_.rename(options_.folder, aside));
+    WEIR_TRY(fs_.sync_folder(folder_of(aside)));
     WEIR_TRY(node_.load());
   }
   copy_.note_board(*node_.found());
