@@ -1,4 +1,5 @@
 #include "cli/command.h"
+#include "node/tokens.h"
 
 namespace weir {
 namespace {
@@ -6,17 +7,24 @@ namespace {
 constexpr const char* kRisk =
     "An override lets this node go on without hearing from a silent peer. If this node's disk was\n"
     "emptied or restored, then what only the silent peer still holds is lost at a plant, and at\n"
-    "the office a read may go backward. Bring the peer back instead if you can.\n";
+    "the office a read may go backward, and the last commands may be undone, revocations too.\n"
+    "Bring the peer back instead if you can.\n";
 
 Action declare(Arguments& arguments) {
   auto source = arguments.option<std::string>("source", "At the office, the chain that waits");
   auto confirm = arguments.flag("--confirm", "Accept the risk");
+  auto secret_file = arguments.option<std::string>(
+      "--cluster-secret", "At an office that has lost most nodes, the file of its nodes' secret");
   auto target = arguments.target();
   return [=]() -> Status {
     fmt::print("{}", kRisk);
     if (!*confirm) return refused("nothing was changed; add --confirm to accept this");
-    WEIR_ASSIGN(const auto answer,
-                target->fetch_json({"POST", "/admin/override", {{"source", *source}}}));
+    WEIR_ASSIGN(const std::string secret,
+                secret_file->empty() ? std::string() : read_secret(*secret_file));
+    WEIR_ASSIGN(const auto answer, target->fetch_json({.method = "POST",
+                                                       .path = "/admin/override",
+                                                       .parameters = {{"source", *source}},
+                                                       .body = secret}));
     if (answer.contains("awaits_peer")) {
       fmt::print(
           "This node hears no peer. The override takes effect when it hears one, unless that\n"

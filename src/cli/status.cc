@@ -132,6 +132,7 @@ void print_losses(const json::array& losses) {
     std::string lost = loss.at("nodes") == 1 ? "any one node" : "any two nodes";
     if (!loss.at("zone").is_null()) lost = "zone " + text(loss.at("zone"));
     if (loss.at("disk").as_bool()) lost = "any one disk";
+    if (loss.at("power_cut").as_bool()) lost = loss.at("nodes") == 0 ? "power" : "power and a node";
     fmt::print("  {:<16} {}\n", lost,
                loss.at("survived").as_bool() ? "yes" : "no: " + text(loss.at("harm")));
   }

@@ -83,6 +83,9 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
               std::bind_front(&ReplicaSet::send_old_export, &replicas_)),
       disk_(environment, options_.data_folder, room_) {
   board_.watch(std::bind_front(&ReplicaSet::follow, &replicas_));
+  board_.watch([this](const board::Board& before, const board::Board& settled) {
+    if (settled.roster != before.roster) zones_.follow(*settled.roster, environment_.runtime.now());
+  });
   environment.transport.shut_out_copies(kReportChannel);
   environment.transport.listen(kReportChannel,
                                std::bind_front(&Office::receive_report, this, true));

@@ -9,6 +9,7 @@
 #include "gateway/reception/upload_route.h"
 #include "net/address.h"
 #include "net/parameters.h"
+#include "node/sole_token.h"
 #include "node/token_routes.h"
 #include "node/upgrade_routes.h"
 #include "office/backup.h"
@@ -148,15 +149,28 @@ HttpResponse override_gate(Runtime& runtime, Office& office, const HttpRequest& 
       }));
 }
 
-// A backup and the list of tokens give data away, as a query does. The other commands may be needed
-// just when nodes are waiting.
-Status confirm_admin(Runtime& runtime, Office& office, const HttpRequest& request) {
+// An override is needed just when no barrier passes. A quorum's word on the token then stands in
+// for one. Short of that, a revoked admin could undo the revocation, so it takes the nodes' secret.
+Status confirm_admin(Host& host, Office& office, const HttpRequest& request) {
+  Runtime& runtime = host.environment().runtime;
   const bool is_override = request.path == kOverridePath;
-  return await<Status>(runtime, kCommandTimeout, [&office, is_override](auto reply) {
+  if (is_override && !request.body.empty()) {
+    const bool is_right =
+        sole_token(host.config().cluster_secret, "peer")(request.body).has_value();
+    return is_right ? ok() : refused("that is not this office's cluster secret");
+  }
+  return await<Status>(runtime, kCommandTimeout, [&, is_override](auto reply) {
     // The first start. No gate exists until most nodes have said that they have no directory
     // either.
     if (is_override && office.directory().version == 0) return reply(ok());
-    office.confirm_tokens(std::move(reply));
+    office.confirm_tokens([&office, is_override, began = runtime.now(),
+                           reply = std::move(reply)](const Status& confirmed) mutable {
+      if (confirmed.ok() || !is_override) return reply(confirmed);
+      if (office.copy().is_in_step_since(began)) return reply(ok());
+      reply(unavailable(
+          "this node hears too few others to tell whether your token has been revoked. If they are "
+          "gone for good, add --cluster-secret, with the file that its cluster.secret_file names"));
+    });
   });
 }
 
@@ -183,7 +197,7 @@ void mount_office(Host& host, Office& office) {
   const auto bound = [&](auto handler) {
     return std::bind_front(handler, std::ref(runtime), std::ref(office));
   };
-  host.http().confirm_admins_with(bound(confirm_admin));
+  host.http().confirm_admins_with(std::bind_front(confirm_admin, std::ref(host), std::ref(office)));
   host.http().learn_tokens_with([&] {
     return await<Status>(runtime, kCommandTimeout,
                          [&office](auto reply) { office.confirm_tokens(std::move(reply)); });

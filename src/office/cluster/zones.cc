@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "board/keeper_choice.h"
+
 namespace weir::office {
 namespace {
 
@@ -62,23 +64,45 @@ void ZoneWatch::adopt(const Directory& directory, Duration now) {
     const size_t crowding = crowding_of(directory, placement.replicas);
     if (crowding == 0) continue;
     if (placement.move && crowding_after(directory, placement, *placement.move) < crowding)
-      return alarm_.reset();
+      return chains_.alarm.reset();
     crowded.push_back(source);
   }
-  if (crowded.empty()) return alarm_.reset();
-  if (!alarm_) since_ = now;
+  if (crowded.empty()) return chains_.alarm.reset();
   const SourceRecord& first = directory.sources.at(crowded.front());
-  alarm_ = {"zones_unmet",
+  chains_.set(
+      Alarm{"zones_unmet",
             fmt::format(
                 "{} has replicas in one zone, among {}, so losing that zone would stop it{}",
                 crowded.front(), fmt::join(first.placement.replicas, ", "),
                 crowded.size() > 1 ? fmt::format(". {} more chains are like it", crowded.size() - 1)
                                    : ""),
-            remedy_for(directory, first)};
+            remedy_for(directory, first)},
+      now);
+}
+
+void ZoneWatch::follow(const board::Roster& roster, Duration now) {
+  const std::set<std::string> fatal =
+      board::survival_of(roster, [](const NodeName&) { return true; }).fatal_zones;
+  if (fatal.empty() || roster.members.size() == 1) return keepers_.alarm.reset();
+  keepers_.set(
+      Alarm{"zones_unmet",
+            fmt::format(
+                "zone {} has half of the keepers {} or more, so losing it would stop the office",
+                *fatal.begin(), fmt::join(roster.keepers.all(), ", ")),
+            "Start the nodes of the zones that have fewer, add nodes there, or correct node.zone."},
+      now);
+}
+
+void ZoneWatch::Unmet::set(std::optional<Alarm> next, Duration now) {
+  if (!alarm) since = now;
+  alarm = std::move(next);
 }
 
 std::optional<Alarm> ZoneWatch::alarm(Duration now) const {
-  return now - since_ >= kAlarmAfter ? alarm_ : std::nullopt;
+  for (const Unmet* unmet : {&chains_, &keepers_}) {
+    if (unmet->alarm && now - unmet->since >= kAlarmAfter) return unmet->alarm;
+  }
+  return std::nullopt;
 }
 
 }  // namespace weir::office

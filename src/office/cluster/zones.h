@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/alarm.h"
+#include "board/board.h"
 #include "office/cluster/directory.h"
 
 namespace weir::office {
@@ -16,18 +17,27 @@ size_t crowding_of(const Directory& directory, const std::vector<NodeName>& node
 // The same for the replicas as they would be after `move`.
 size_t crowding_after(const Directory& directory, const Placement& placement, const Move& move);
 
-// Notices chains that have two replicas in one zone, while no move is mending any of them.
+// Notices chains that have two replicas in one zone, while no move is mending any of them. And it
+// notices a zone with so many of the board's keepers that the others could not go on.
 class ZoneWatch {
  public:
   // Outlasts the pause between two moves.
   static constexpr Duration kAlarmAfter = 30s;
 
   void adopt(const Directory& directory, Duration now);
+  void follow(const board::Roster& roster, Duration now);
   std::optional<Alarm> alarm(Duration now) const;
 
  private:
-  std::optional<Alarm> alarm_;
-  Duration since_{};
+  struct Unmet {
+    std::optional<Alarm> alarm;
+    Duration since{};
+
+    void set(std::optional<Alarm> next, Duration now);
+  };
+
+  Unmet chains_;
+  Unmet keepers_;
 };
 
 }  // namespace weir::office

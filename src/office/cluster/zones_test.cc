@@ -24,7 +24,7 @@ bool is_spread(World& world, const Zones& zones = kRacks) {
 std::vector<bool> survived(World& world) {
   std::vector<bool> answers;
   for (const PossibleLoss& loss : world.any().losses()) {
-    if (!loss.is_of_a_disk) answers.push_back(loss.harm.empty());
+    if (!loss.is_of_a_disk && !loss.is_in_a_power_cut) answers.push_back(loss.harm.empty());
   }
   return answers;
 }
@@ -93,6 +93,51 @@ TEST(Zones, ARunningOfficeTakesThemFromEachNodesOwnSetting) {
   }
   EXPECT_TRUE(world.eventually([&] { return is_spread(world) && survives_each_rack(world); }, 60s));
   for (const std::string& source : kSources) EXPECT_TRUE(world.catches_up(source));
+}
+
+TEST(Zones, AZoneWithHalfOfTheKeepersRaisesAnAlarmThoughEachChainIsSpread) {
+  const Zones uneven{{"o1", "a"}, {"o2", "a"}, {"o3", "a"}, {"o4", "b"}, {"o5", "b"}, {"o6", "c"}};
+  World world({.sources = kSources, .zones = uneven});
+  world.run_for(ZoneWatch::kAlarmAfter + 5s);
+  ASSERT_TRUE(is_spread(world, uneven));
+  EXPECT_THAT(alarm_of(world).value().message, HasSubstr("zone a has half of the keepers"));
+  EXPECT_THAT(survived(world), ElementsAre(true, testing::_, false, true, true));
+}
+
+TEST(Zones, KeepersOfALargeOfficeLeaveALostRackAndReturnToIt) {
+  Zones zones;
+  for (int node = 1; node <= 9; ++node) zones[fmt::format("o{}", node)] = "aaaaabbcc"[node - 1];
+  World world({.nodes = 9, .sources = kSources, .zones = zones});
+  const auto keepers_in = [&](const std::string& zone) {
+    return std::ranges::count_if(world.any().overview().keepers,
+                                 [&](const NodeName& node) { return zones.at(node) == zone; });
+  };
+  ASSERT_TRUE(world.eventually([&] { return survives_each_rack(world); }));
+  EXPECT_EQ(keepers_in("a"), 2);
+  for (const char* node : {"o8", "o9"}) world.crash(node);
+  ASSERT_TRUE(world.eventually([&] { return keepers_in("c") == 0; }));
+  EXPECT_THAT(survived(world), ElementsAre(testing::_, testing::_, false, testing::_, true));
+  for (const char* node : {"o8", "o9"}) world.start(node);
+  EXPECT_TRUE(world.eventually([&] { return survives_each_rack(world); }));
+  EXPECT_EQ(keepers_in("c"), 2);
+}
+
+TEST(Zones, TheStatusSaysWhetherAPowerCutMayLeaveANodeDead) {
+  for (const auto& [nodes, survives] : {std::pair(1, true), {3, false}, {4, true}, {6, true}}) {
+    World world({.nodes = static_cast<size_t>(nodes)});
+    ASSERT_TRUE(world.catches_up());
+    world.run_for(3s);
+    const std::vector<PossibleLoss> losses = world.any().losses();
+    const PossibleLoss& cut = *std::ranges::find(losses, true, &PossibleLoss::is_in_a_power_cut);
+    ASSERT_EQ(cut.harm.empty(), survives) << nodes << cut.harm;
+
+    std::vector<NodeName> returning = world.up();
+    for (const NodeName& node : returning) world.crash(node);
+    returning.resize(returning.size() - cut.nodes);
+    for (const NodeName& node : returning) world.start(node);
+    EXPECT_EQ(world.eventually([&] { return world.run("token", {{"name", "ada"}}).ok(); }),
+              survives);
+  }
 }
 
 TEST(Zones, TwoRoomsAreTooFew) {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "board/quorum.h"
+#include "board/keeper_choice.h"
 #include "office/cluster/roster.h"
 #include "office/cluster/zones.h"
 
@@ -58,6 +58,12 @@ class Survival {
     return "";
   }
 
+  std::string harm_of_a_power_cut(size_t dead) const {
+    const board::Survival survival =
+        board::survival_of(*roster_.board().roster, std::bind_front(&Roster::is_up, &roster_));
+    return survival.power_cut >= dead ? harm_without_any(dead) : "too few keepers would return";
+  }
+
  private:
   const Roster& roster_;
   Electorate electorate_;
@@ -92,6 +98,9 @@ std::vector<PossibleLoss> survey_losses(const Directory& directory, const Roster
   for (const size_t count : {1, 2}) losses.push_back({"", count, survival.harm_without_any(count)});
   for (const auto& [zone, nodes] : named_zones(directory))
     losses.push_back({zone, nodes.size(), survival.harm_without(nodes)});
+  const size_t dead = directory.members().size() > 1 ? 1 : 0;
+  losses.push_back(
+      {.nodes = dead, .harm = survival.harm_of_a_power_cut(dead), .is_in_a_power_cut = true});
   losses.push_back({"", 1, harm_of_a_lost_disk(directory, roster), true});
   return losses;
 }

@@ -15,9 +15,10 @@ struct PossibleLoss {
   size_t nodes = 0;
   std::string harm;           // empty if the office would survive it
   bool is_of_a_disk = false;  // the node comes back empty, and the harm is data that only it had
+  bool is_in_a_power_cut = false;  // of the whole office, from which those nodes do not return
 };
 
-// Any one node, any two, each zone that has been named, and then any one disk.
+// Any one node, any two, each zone that has been named, a power cut, and then any one disk.
 std::vector<PossibleLoss> survey_losses(const Directory& directory, const Roster& roster);
 
 }  // namespace weir::office

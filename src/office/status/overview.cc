@@ -220,6 +220,7 @@ Overview survey_nodes(const Directory& directory, const std::map<NodeName, NodeR
                       const Roster& roster) {
   Overview overview{.directory_version = directory.version};
   for (const auto& [name, record] : nodes) add_node(name, record, directory, roster, overview);
+  overview.keepers = roster.board().keepers().all();
   if (const AuditEvent* amendment = directory.amendment_not_backed_up()) {
     overview.alarms.push_back(
         {"amendments_not_backed_up",

@@ -65,7 +65,8 @@ struct Overview {
   NodeName node;
   int64_t wall_ns = 0;
   uint64_t directory_version = 0;
-  NodeName leader;  // empty if there is none
+  NodeName leader;  // the board's clerk; empty if there is none
+  std::set<NodeName> keepers;
   std::vector<Alarm> alarms;
   std::vector<NodeView> nodes;
   std::vector<ChainView> chains;

@@ -219,11 +219,9 @@ object node_json(const NodeView& node) {
 }
 
 object possible_loss_json(const PossibleLoss& loss) {
-  return {{"zone", text_or_null(loss.zone)},
-          {"nodes", loss.nodes},
-          {"disk", loss.is_of_a_disk},
-          {"survived", loss.harm.empty()},
-          {"harm", text_or_null(loss.harm)}};
+  return {{"zone", text_or_null(loss.zone)}, {"nodes", loss.nodes},
+          {"disk", loss.is_of_a_disk},       {"power_cut", loss.is_in_a_power_cut},
+          {"survived", loss.harm.empty()},   {"harm", text_or_null(loss.harm)}};
 }
 
 }  // namespace
@@ -236,15 +234,17 @@ value status_json(const Overview& overview, const LagHistory::Steps& history) {
     }
     return json;
   });
-  return object{{"node", overview.node},
-                {"version", version()},
-                {"time", wall(overview.wall_ns)},
-                {"alarms", alarms_json(overview.alarms)},
-                {"directory", object{{"version", overview.directory_version},
-                                     {"leader", text_or_null(overview.leader)}}},
-                {"nodes", each(overview.nodes, node_json)},
-                {"losses", each(overview.losses, possible_loss_json)},
-                {"chains", std::move(chains)}};
+  return object{
+      {"node", overview.node},
+      {"version", version()},
+      {"time", wall(overview.wall_ns)},
+      {"alarms", alarms_json(overview.alarms)},
+      {"directory", object{{"version", overview.directory_version},
+                           {"leader", text_or_null(overview.leader)},
+                           {"keepers", array(overview.keepers.begin(), overview.keepers.end())}}},
+      {"nodes", each(overview.nodes, node_json)},
+      {"losses", each(overview.losses, possible_loss_json)},
+      {"chains", std::move(chains)}};
 }
 
 }  // namespace weir::office
