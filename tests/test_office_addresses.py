@@ -120,7 +120,10 @@ def test_two_nodes_that_missed_a_command_find_those_that_moved_after_it(tmp_path
         office.configure(0, 1, 2, 3)
         office.start(1, 2, 3, 4)
         office.wait_until_whole()
-        office.stop(1, 4)
+        office.stop(1)
+        asked = office.running[2]
+        wait_until(lambda: len(asked.status()["directory"]["keepers"]) == 3, "three keepers")
+        office.stop(4)
         office.record_addresses(3)
         office.stop(2, 3)
         office.configure(0, 4, 5, 3)
@@ -195,8 +198,7 @@ def test_a_backup_from_before_a_replacement_is_restored(office, tmp_path):
     assert "start it empty" in restore(4).stderr
     assert [restore(number).returncode for number in (1, 3)] == [0, 0]
     office.start(1, 3, 4)
-    for number in (1, 3):
-        wait_until(lambda: weir("override", "--confirm", *target_of(office.running[number])))
+    wait_until(lambda: weir("override", "--confirm", *target_of(first)))
     wait_until(lambda: weir("override", "s01", "--confirm", *target_of(first)))
     office.tell("replace", "office2", number=4)
     for node in office.running.values():

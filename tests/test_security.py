@@ -172,6 +172,7 @@ def test_a_node_that_missed_a_revocation_shows_its_status_but_obeys_no_admin(clu
     assert lone.get("/status", token=secret).status == 200
     for method, path in [
         ("GET", "/admin/tokens"),
+        ("POST", "/admin/override"),
         ("POST", "/admin/override?source=s01"),
         ("POST", f"/admin/backup?source=s01&folder={tmp_path}"),
     ]:
@@ -180,13 +181,43 @@ def test_a_node_that_missed_a_revocation_shows_its_status_but_obeys_no_admin(clu
     assert lone.name in said
 
 
+def kill_in_turn(nodes, asked):
+    """Six keepers outlast a third death once they have become four."""
+    for number, node in enumerate(nodes):
+        if number == 2:
+            wait_until(lambda: len(asked.status()["directory"]["keepers"]) == 4, "four keepers")
+        node.kill()
+
+
+def test_an_override_without_a_quorum_takes_the_clusters_secret(cluster, tmp_path):
+    *lost, first, second = cluster.office
+    secret = admin(first, "token", "add", "eve", "--role", "admin").stdout.strip()
+    for node in lost:
+        node.kill()
+    wait_until(lambda: first.post("/sql", "SELECT 1").status == 503, "the loss of the quorum")
+    override = ("override", "--confirm")
+    assert "add --cluster-secret" in admin(first, *override, check=False).stderr
+    (tmp_path / "guess").write_text("x" * 40)
+    refusal = admin(first, *override, "--cluster-secret", tmp_path / "guess", check=False)
+    assert "not this office's cluster secret" in refusal.stderr
+    assert first.post("/sql", "SELECT 1").status == 503
+
+    admin(first, *override, "--cluster-secret", first.folder / "cluster.secret")
+    audited = "SELECT action FROM audit WHERE source = ''"
+    expected = {("override",), ("quorum lost",)}
+    wait_until(lambda: expected <= set(map(tuple, second.sql(audited)["rows"])), "the audit")
+    said = admin(second, "token", "revoke", "eve", check=False).stderr
+    assert "is in force, but too few machines" in said and lost[0].name in said
+    assert first.post("/sql", "SELECT 1", token=secret).status == 401
+
+
 @pytest.mark.parametrize("cut_off", [1, 3])
 def test_a_revoked_admin_makes_no_token_as_the_office_is_joined_again(cluster, cut_off):
     rest, apart = cluster.office[:-cut_off], cluster.office[-cut_off:]
     secret = admin(rest[0], "token", "add", "eve", "--role", "admin").stdout.strip()
     for node in apart:
         wait_until(lambda: node.get("/status", token=secret).status == 200, "the new token")
-        node.kill()
+    kill_in_turn(apart, rest[0])
     admin(rest[0], "token", "revoke", "eve")
     for node in rest:
         node.pause()
@@ -200,8 +231,7 @@ def test_a_revoked_admin_makes_no_token_as_the_office_is_joined_again(cluster, c
 def test_in_an_even_split_a_revoked_token_gets_no_answer_from_the_other_half(cluster):
     near, far = cluster.office[:2] + cluster.office[3:4], cluster.office[2:3] + cluster.office[4:]
     secret = admin(near[0], "token", "add", "eve", "--role", "read").stdout.strip()
-    for node in far:
-        node.kill()
+    kill_in_turn(far, near[0])
     wait_until(lambda: admin(near[0], "token", "revoke", "eve"), "the revocation")
     for node in near:
         node.pause()

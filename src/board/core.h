@@ -31,6 +31,7 @@ class Core {
   void force(Nodes survivors, Duration now);
   void set_unfit(bool is_unfit) { is_unfit_ = is_unfit; }
   void set_withholding(bool withholds) { withholds_ = withholds; }
+  void set_may_found(bool may_found) { may_found_ = may_found; }
   void prepare_to_stop();
 
   const Keeper& keeper() const { return keeper_; }
@@ -109,6 +110,7 @@ class Core {
   uint64_t own_passage_ = 0;
   bool is_unfit_ = false;
   bool withholds_ = false;
+  bool may_found_ = true;
   bool is_stopping_ = false;
 };
 

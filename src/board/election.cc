@@ -41,8 +41,8 @@ void Core::stand_if_due() {
   const bool rival_is_trying =
       turn_.now < rival_heard_at_ + kStandAfter &&
       turn_.now < rival_promised_at_ + 2 * kStandAfter * (1 << std::min(attempts_, kDoublingsMax));
-  const bool may_stand =
-      best()->keepers().has(self_) && !is_stopping_ && keeper_.kept() == keeper_.on_disk();
+  const bool may_stand = best()->keepers().has(self_) && (may_found_ || best()->is_founded()) &&
+                         !is_stopping_ && keeper_.kept() == keeper_.on_disk();
   if (rival_is_trying || !may_stand) {
     stand_at_ = turn_.now + at_random(Desk::kBeatEvery, kStandAfter);
     return void(turn_.is_due(stand_at_));

@@ -129,6 +129,7 @@ void Node::turn() {
     const bool hangs = writing_since_ && now - *writing_since_ > kDiskHangsAfter;
     core_->set_unfit(is_ailing_ || hangs || !disk_.ok());
     core_->set_withholding(withholds_);
+    core_->set_may_found(may_found_);
     Turn turn = core_->advance(now);
     next = turn.wake_at;
     send(std::move(turn.mail));

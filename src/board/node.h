@@ -83,6 +83,8 @@ class Node {
   void set_ailing(bool is_ailing);
   // Meanwhile this keeper answers no barrier, since it knows of something that no board has yet.
   void set_withholding(bool withholds) { withholds_ = withholds; }
+  // Unless it may, the node founds no office from its seed, but by an override.
+  void set_may_found(bool may_found) { may_found_ = may_found; }
   // Hands over what the office could miss. Call it until it is true, or for a few seconds.
   bool prepare_to_stop();
   // An operator's way out of the loss of a quorum: this node takes over from the highest board that
@@ -134,6 +136,7 @@ class Node {
   Status disk_;
   bool is_ailing_ = false;
   bool withholds_ = false;
+  bool may_found_ = true;
   bool is_turning_ = false;
   bool turns_again_ = false;
 };

@@ -230,7 +230,7 @@ TEST_F(OfficeBackupTest, ACopyOfTheDirectoryThatRelease040HasLeftBehindIsNotUsed
   EXPECT_THAT(faults(), testing::IsEmpty());
 }
 
-TEST_F(OfficeBackupTest, AVoterThatMissedTheLastCommandCatchesUpWithTheRestoredOnes) {
+TEST_F(OfficeBackupTest, AKeeperThatMissedTheLastCommandCatchesUpWithTheRestoredOnes) {
   const NodeName survivor = world.replicas().back();
   world.crash(survivor);
   world.run_for(5s);
@@ -248,8 +248,9 @@ TEST_F(OfficeBackupTest, AVoterThatMissedTheLastCommandCatchesUpWithTheRestoredO
   ASSERT_NO_FATAL_FAILURE(add_tokens(world, 1));
   for (const NodeName& node : world.up()) {
     const Directory& directory = world.office(node).directory();
-    ASSERT_THAT(directory.audit, testing::SizeIs(audit.size() + 1)) << node;
+    ASSERT_THAT(directory.audit, testing::SizeIs(audit.size() + 2)) << node;
     EXPECT_TRUE(std::equal(audit.begin(), audit.end(), directory.audit.begin())) << node;
+    EXPECT_EQ(directory.audit[audit.size()].action, "quorum lost");
   }
   EXPECT_TRUE(world.catches_up("s01"));
 }

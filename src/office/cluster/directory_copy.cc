@@ -229,7 +229,10 @@ Status DirectoryCopy::check_noted(uint64_t version) const {
     return report == nullptr || report->directory_version < version ||
            std::ranges::count(report->alarms, kAccessUnsaved, &Alarm::code) > 0;
   };
-  return is_quorum(lacks_it) ? unnoted_revocation() : ok();
+  if (!is_quorum(lacks_it)) return ok();
+  std::vector<NodeName> lacking = directory_.members();
+  std::erase_if(lacking, std::not_fn(lacks_it));
+  return unavailable("{}. It waits for {}", message_of(unnoted_revocation()), fmt::join(lacking, ", "));
 }
 
 bool DirectoryCopy::is_in_step(const NodeName& node) const {

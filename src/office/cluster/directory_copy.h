@@ -80,7 +80,7 @@ class DirectoryCopy {
   // node has a board, it then has the notes of most members, and so every revocation.
   bool is_current() const { return current_; }
   bool may_start_board() const { return office_ != 0 ? !stands_aside() : current_; }
-  // Whether this copy may be a seed, once the board may start.
+  // Whether a board may be founded from this copy with no operator's word.
   bool may_found() const { return !must_not_found() && !peers_.has_heard_of_a_board(); }
   // Whether a board has had all that this node knew of tokens and keys, since it started. Until
   // then the node must answer no barrier: the board may have been restored, and its note has not.

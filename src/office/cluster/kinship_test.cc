@@ -246,28 +246,26 @@ TEST(Kinship, NodesThatHaveOnlyTheirSettingsTakeNoFileUnderARevokedKey) {
   EXPECT_EQ(world.read().value().snapshot->position(), before);
 }
 
-TEST(Kinship, InASplitWithTwoQuorumsNoCommandSucceedsThatTheOtherSideDenies) {
+TEST(Kinship, InASplitOnlyTheSideWithMostKeepersTakesCommandsOrShowsThem) {
   World world({});
   world.run_for(3s);
-  for (const char* voter : {"o1", "o2"}) {
+  for (const char* one : {"o1", "o2"}) {
     for (const char* other : {"o3", "o4", "o5", "o6"}) {
-      world.network.faults.cut.emplace(voter, other);
-      world.network.faults.cut.emplace(other, voter);
+      world.network.faults.cut.emplace(one, other);
+      world.network.faults.cut.emplace(other, one);
     }
   }
   world.run_for(5s);
   EXPECT_TRUE(absl::IsUnavailable(change_token(world, "o1", "ada")));
   EXPECT_THAT(world.office("o1").directory().tokens, IsEmpty());
-  const auto drained = world.outcome_of<Result<std::string>>(
-      [&](const auto& done) { world.office("o1").run({"drain-node", {{"node", "o6"}}}, done); });
-  ASSERT_EQ(drained.status(), ok());
+  ASSERT_EQ(change_token(world, "o5", "bob"), ok());
   const auto audit_on = [&](const NodeName& node) {
     return world.outcome_of<Result<std::vector<AuditEvent>>>(
         [&](const auto& done) { world.office(node).read_office_audit(done); });
   };
-  EXPECT_THAT(audit_on("o1").value(), Contains(Field(&AuditEvent::action, "drain-node")));
-  EXPECT_EQ(confirm(world, "o5"), ok());
-  EXPECT_TRUE(absl::IsUnavailable(audit_on("o5").status()));
+  EXPECT_THAT(audit_on("o6").value(), Contains(Field(&AuditEvent::action, "token")));
+  EXPECT_TRUE(absl::IsUnavailable(confirm(world, "o1")));
+  EXPECT_TRUE(absl::IsUnavailable(audit_on("o1").status()));
 }
 
 TEST(Kinship, NoOverrideFoundsAnOfficeInPlaceOfAnUnreadOne) {

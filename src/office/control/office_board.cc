@@ -71,8 +71,7 @@ Status OfficeBoard::load() {
 
 void OfficeBoard::start() {
   node_.set_withholding(true);
-  node_.start(copy_.may_found() ? std::optional(seed_of(copy_.get())) : std::nullopt,
-              std::bind_front(&OfficeBoard::take_settled, this));
+  node_.start(seed_of(copy_.get()), std::bind_front(&OfficeBoard::take_settled, this));
   has_started_ = true;
 }
 
@@ -141,6 +140,7 @@ void OfficeBoard::keep_in_step() {
 }
 
 void OfficeBoard::tick() {
+  node_.set_may_found(copy_.may_found());
   if (!has_started_ && copy_.may_start_board()) start();
   // A clerk builds each change on its saved copy, so it can make none while its disk hangs.
   const NodeReport* own = roster_.report_of(self_);
