@@ -50,7 +50,7 @@ A lone node's log has no such entry, and is always read.
 
 | Found by | Fault | Cause and fix |
 |---|---|---|
-| three tests of clocks and rulings | The first command after a partition failed, though it mostly took effect | A keeper that is cut off promises itself a higher term. The clerk learns that from the next vote, and claims again. The board's own tests had always repeated an edit. Now the first board of the next term tells the outcome, and a command that was dropped is given again |
+| three tests of clocks and rulings | The first command after a partition failed, though it mostly took effect | A keeper that is cut off promises itself a higher term. The clerk learns that from the next vote, and claims again. Now the first board of the next term tells the outcome, and a command that was dropped is given again |
 | a storm of full disks | A node with no board did not start on a full disk | Opening the record log made a file. Opening now makes none |
 | reading the code | Full keepers would have stopped the office for good | The old log was written only for commands, so 384 KiB of reserve lasted. The board is written 50 times a second while any chain moves, and a record log only grows. Three full keepers of six would have left no quorum for the command that makes room. The board now writes over two files in turn |
 | the same | Old directories would not have opened | The retired field `heirs` was given another type, and packed records have no tags |

@@ -1,4 +1,4 @@
-"""Commands and tokens go on by themselves when two nodes of six die, a rack does, or the power fails."""
+"""Commands and tokens go on when two nodes of six die, a rack does, or the power fails."""
 
 import itertools
 from collections.abc import Iterator
