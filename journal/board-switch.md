@@ -54,6 +54,7 @@ A lone node's log has no such entry, and is always read.
 | a storm of full disks | A node with no board did not start on a full disk | Opening the record log made a file. Opening now makes none |
 | reading the code | Full keepers would have stopped the office for good | The old log was written only for commands, so 384 KiB of reserve lasted. The board is written 50 times a second while any chain moves, and a record log only grows. Three full keepers of six would have left no quorum for the command that makes room. The board now writes over two files in turn |
 | the same | Old directories would not have opened | The retired field `heirs` was given another type, and packed records have no tags |
+| one storm of commands in 350 | A new office audited a lost quorum | Two boards were settled before the founders' hellos came, and the clerk went by their first votes, which said that their disks were empty |
 | a test with a hanging disk | A command was never answered | The clerk waited for its own copy to be saved. Only a lone node needs that |
 
 A wrong guess: that a dead node stops being a keeper after 10 s. In an office of six it stays one until a second dies, since six keepers become four and never five.

@@ -52,6 +52,8 @@ void Desk::hear(const NodeName& from, const Voted& voted, const BoardPtr& board,
   if (voted.vote.promise != clerk_.term()) return;
   Peer& peer = peers_[from];
   peer.heard_at = now;
+  // A founder's vote may overtake its hello, and the new office would then seem to have lost disks.
+  if (peer.last.boot == voted.vote.boot) peer.last.is_empty &= voted.vote.is_empty;
   // So that the first board opens those who voted.
   if (peer.last.boot == voted.vote.boot) return;
   tally_.forget(from);

@@ -154,6 +154,15 @@ TEST(DirectoryClerk, AnOfficeThatSeveralClerksTriedToFoundTakesCommandsAfterARes
   }
 }
 
+TEST(DirectoryClerk, ANewOfficeHasLostNoQuorum) {
+  for (uint64_t seed = 300; seed < 400; ++seed) {
+    World world({.seed = seed, .nodes = 8, .sources = {}});
+    world.run_for(1s);
+    ASSERT_GT(world.any().directory().version, 0) << seed;
+    EXPECT_EQ(world.any().board().node().latest()->roster->doubted, board::Term{}) << seed;
+  }
+}
+
 TEST(DirectoryClerk, ASeatPassesFromADeadNodeSoThatNoRestoreWaitsForIt) {
   World world({.sources = {}});
   world.run_for(3s);
