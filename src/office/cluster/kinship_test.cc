@@ -214,12 +214,14 @@ TEST(Kinship, ErasedNodesThatHaveFoundedAnOfficeApartChangeNothingInTheirFormerO
   replace(world, "o2", "o5");
   replace(world, "o1", "o6");
   for (const char* node : {"o4", "o5", "o6"}) world.network.isolate(node);
+  world.run_for(100ms);  // for the reports that are on their way
   for (const char* node : {"o1", "o2", "o3"}) {
     world.machine(node).disk.restore({});
     world.start(node);
   }
   world.run_for(10s);
   const Directory before = world.office("o4").directory();
+  ASSERT_EQ(confirm(world, "o1"), ok());
   ASSERT_NE(world.office("o1").directory().access.origin, before.access.origin);
   world.network.faults.cut.clear();
   world.run_for(10s);

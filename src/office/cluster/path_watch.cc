@@ -80,16 +80,18 @@ void PathWatch::try_both_sizes(const NodeName& node) {
 
 void PathWatch::count_cuts() {
   for (const auto& [node, record] : directory_.nodes) {
-    const auto hears_it = [&, &node = node](const auto& other) {
-      const NodeReport* report = roster_.report_of(other.first);
-      return report != nullptr && report->directory_version >= directory_.version &&
-             !report->unheard.contains(node);
+    const auto is_heard_by_one_with = [&, &node = node](uint64_t version) {
+      return std::ranges::any_of(directory_.nodes, [&](const auto& other) {
+        const NodeReport* report = roster_.report_of(other.first);
+        return report != nullptr && report->directory_version >= version &&
+               !report->unheard.contains(node);
+      });
     };
-    if (!roster_.is_up(node) && !record.draining &&
-        std::ranges::any_of(directory_.nodes, hears_it)) {
-      ++ticks_cut_[node];
-    } else {
+    // One with an older directory may not know of it. But all seem older just after a change.
+    if (roster_.is_up(node) || record.draining || !is_heard_by_one_with(0)) {
       ticks_cut_.erase(node);
+    } else if (is_heard_by_one_with(directory_.version)) {
+      ++ticks_cut_[node];
     }
   }
 }
