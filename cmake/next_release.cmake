@@ -1,9 +1,11 @@
-# weir_next stands for the release after this one, in tests/test_rolling_upgrade.py. Its log has one
-# more field and one more kind of message. Only the log is compiled again, from an edited copy.
+# weir_next stands for the release after this one, in tests/test_rolling_upgrade.py. The plant's log
+# and the office's board each have one more field and one more kind of message. Only those are
+# compiled again, from an edited copy.
 set(next ${CMAKE_BINARY_DIR}/next-release)
 file(GLOB originals RELATIVE ${CMAKE_SOURCE_DIR}/src CONFIGURE_DEPENDS
-     ${CMAKE_SOURCE_DIR}/src/consensus/*.cc ${CMAKE_SOURCE_DIR}/src/consensus/*.h)
-list(FILTER originals EXCLUDE REGEX "test")
+     ${CMAKE_SOURCE_DIR}/src/consensus/*.cc ${CMAKE_SOURCE_DIR}/src/consensus/*.h
+     ${CMAKE_SOURCE_DIR}/src/board/*.cc ${CMAKE_SOURCE_DIR}/src/board/*.h)
+list(FILTER originals EXCLUDE REGEX "test|_main")
 list(APPEND originals base/formats.cc base/version.cc)
 list(TRANSFORM originals PREPEND ${next}/ OUTPUT_VARIABLE copies)
 list(TRANSFORM originals PREPEND ${CMAKE_SOURCE_DIR}/src/ OUTPUT_VARIABLE paths)

@@ -1,5 +1,6 @@
 """From the real program of the release before this one."""
 
+import shutil
 import time
 
 import pytest
@@ -71,6 +72,41 @@ def test_both_sites_are_upgraded_under_load_and_keep_all(
     wait_until_sound(cluster)
     weir("backup", tmp_path / "backup", *office.target)
     weir("verify-backup", tmp_path / "backup")
+
+
+@pytest.mark.parametrize("one_that_had_it", ["is late", "comes back empty"])
+def test_an_upgraded_office_shows_no_less_than_the_released_one_had(start_cluster, one_that_had_it):
+    cluster = start_cluster(settings=BUDGET, binary=PREVIOUS.program)
+    plant, (behind, first, last) = cluster.substations[0], cluster.replicas()
+    query = "SELECT (SELECT count(*) FROM samples WHERE key = 'm'), complete_through_ns FROM chains"
+    plant.write("m v=1 1")
+    cluster.wait_current(plant)
+    behind.kill()
+    plant.write("m v=2 2")
+    cluster.wait_current(plant)
+    plant.faults(mode="blackhole")
+    [[rows, through_ns]] = cluster.rows(query)
+    assert rows == 2
+    for node in cluster.office:
+        node.kill()
+        node.command[0] = str(BINARY)
+        for cache in node.data.glob("cache/*"):
+            shutil.rmtree(cache) if cache.is_dir() else cache.unlink()
+
+    def answers(nodes):
+        replies = [node.post("/sql", query) for node in nodes]
+        assert {reply.status for reply in replies} <= {200, 503}
+        return [reply.json()["rows"][0] for reply in replies if reply.status == 200]
+
+    if one_that_had_it == "comes back empty":
+        first.wipe()
+    early = [node for node in cluster.office if node is not last]
+    for node in early:
+        node.start()
+    seen = answers([behind, first])
+    last.start()
+    wait_until(lambda: seen.extend(now := answers(cluster.office)) or len(now) == len(early) + 1)
+    assert all(count == rows and int(ns) >= int(through_ns) for count, ns in seen), seen
 
 
 def test_the_status_of_a_released_site_can_be_shown(start_cluster):

@@ -29,6 +29,23 @@ INSERTIONS = [
         "if (std::holds_alternative<raft::Greeting>(message->body)) {\n"
         'log::info("a greeting of the {} release", message->motto);\n}\n',
     ),
+    ("board/messages.h", "using Message =", 'struct Greeting { std::string motto = "later"; };\n'),
+    ("board/messages.h", ">;\n\nstruct Envelope", ", Greeting"),
+    ("board/messages.h", "};\n\n// From every node to the clerk", "uint64_t mood = 1;\n"),
+    ("board/core.h", "  BoardPtr find(", "void take(const NodeName&, const Greeting&) {}\n"),
+    ("board/desk.cc", "namespace weir::board {", '#include "base/formats.h"\n'),
+    (
+        "board/desk.cc",
+        "turn.send(heard_in_full,",
+        "if (format_levels().in_force == format_levels().known)\n"
+        "turn.send(heard_in_full, Greeting{});\n",
+    ),
+    (
+        "board/node.cc",
+        "core_->hear(from,",
+        "if (const auto* greeting = std::get_if<Greeting>(&envelope->message))\n"
+        'log::info("a greeting of the {} release", greeting->motto);\n',
+    ),
 ]
 
 

@@ -23,8 +23,7 @@ struct Look {
   struct Reply {
     std::optional<Keyring> keys;          // of all enrolled sources, unless the gateway has them
     std::map<std::string, Stock> stocks;  // without their keys
-    // With `keys`: those that were revoked or retired. Release 0.4.0 does not say.
-    std::optional<std::vector<KeyId>> ended_keys;
+    std::vector<KeyId> ended_keys;        // with `keys`: those that were revoked or retired
   };
 
   uint64_t keys_digest = 0;

@@ -229,14 +229,12 @@ Keyring OfficeView::keys_missing_from(const Keyring& listed,
   return missing;
 }
 
-void OfficeView::adopt(Keyring keys, const std::optional<std::vector<KeyId>>& ended) {
+void OfficeView::adopt(Keyring keys, const std::vector<KeyId>& ended) {
   keys_digest_ = digest_of(keys);
-  forgotten_keys_ = ended ? keys_missing_from(keys, *ended) : Keyring{};
-  if (ended) {
-    std::set<KeyId> all(ended_keys_.begin(), ended_keys_.end());
-    all.insert(ended->begin(), ended->end());
-    ended_keys_.assign(all.begin(), all.end());
-  }
+  forgotten_keys_ = keys_missing_from(keys, ended);
+  std::set<KeyId> all(ended_keys_.begin(), ended_keys_.end());
+  all.insert(ended.begin(), ended.end());
+  ended_keys_.assign(all.begin(), all.end());
   for (const auto& [source, missing] : forgotten_keys_)
     std::ranges::copy(missing, std::back_inserter(keys.at(source)));
   forgotten_.clear();

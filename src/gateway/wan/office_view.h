@@ -69,7 +69,7 @@ class OfficeView {
   void look(size_t node, Look look);
   void looked(size_t node, Result<Look::Reply> reply);
   void consider(Route& route, size_t node, Stock stock);
-  void adopt(Keyring keys, const std::optional<std::vector<KeyId>>& ended);
+  void adopt(Keyring keys, const std::vector<KeyId>& ended);
   Keyring keys_missing_from(const Keyring& listed, const std::vector<KeyId>& ended) const;
 
   Environment environment_;
