@@ -155,8 +155,8 @@ Status confirm_admin(Host& host, Office& office, const HttpRequest& request) {
   Runtime& runtime = host.environment().runtime;
   const bool is_override = request.path == kOverridePath;
   if (is_override && !request.body.empty()) {
-    const bool is_right =
-        sole_token(host.config().cluster_secret, "peer")(request.body).has_value();
+    const std::string secret = request.body.substr(0, request.body.find_first_of("\r\n"));
+    const bool is_right = any_token_of(host.config().cluster_secrets, "peer")(secret).has_value();
     return is_right ? ok() : refused("that is not this office's cluster secret");
   }
   return await<Status>(runtime, kCommandTimeout, [&, is_override](auto reply) {

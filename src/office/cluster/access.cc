@@ -91,6 +91,11 @@ uint64_t Access::list_count() const {
   return list == keys.end() ? 0 : list->second.changes;
 }
 
+uint64_t Access::list_digest() const {
+  const auto list = keys.find(kListName);
+  return list == keys.end() ? 0 : checksum(tagged::encode(list->second));
+}
+
 uint64_t Access::count_above_all() const { return list_count() + kChangesMax; }
 
 void Access::raise_counts_to(uint64_t count) {

@@ -66,6 +66,8 @@ struct Access {
   bool leaves_out(const std::string& word, uint64_t changes) const;
   // 0 without a list.
   uint64_t list_count() const;
+  // The same for two that have one list. 0 without a list.
+  uint64_t list_digest() const;
   // A count for a new list.
   uint64_t count_above_all() const;
   // For new changes.

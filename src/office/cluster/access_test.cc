@@ -209,6 +209,73 @@ TEST(Access, ANodeThatComesLateAfterARestoreWithAListJoinsAndRevivesNothing) {
   }
 }
 
+TEST(Access, NodesWithAListThatOthersHavePutInForceWaitForNoOtherNode) {
+  World world({});
+  world.run_for(3s);
+  for (const char* name : {"bob", "eve"}) ASSERT_EQ(add_token(world, name), ok());
+  Directory backup = world.any().directory();
+  const KeptAccess kept = keep_only(backup, list_access(backup, {}, {}), {"eve", "s01"}).value();
+  for (const NodeName& node : world.up()) restore(world, node, backup, false, kept);
+  for (const char* node : {"o1", "o2", "o3", "o4", "o5"}) {
+    world.run_for(1s);
+    world.start(node);
+  }
+  world.run_for(3s);
+  ASSERT_EQ(add_token(world, "new"), ok());
+  for (const NodeName& node : world.up())
+    EXPECT_FALSE(world.office(node).directory().tokens.at("bob")) << node;
+}
+
+// The boards come back with the data. So only the notes know of the revocation, and o6's does not.
+TEST(Access, NoStatementPassesOnRestoredDataUntilItsBoardHasWhatTheNotesHave) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    World world({.seed = seed});
+    world.run_for(3s);
+    ASSERT_EQ(add_token(world, "bob"), ok());
+    std::map<NodeName, fake::Disk::Image> images;
+    for (const NodeName& node : world.up()) images[node] = world.machine(node).disk.image();
+    world.crash("o6");
+    ASSERT_EQ(world.run("token", {{"name", "bob"}}).status(), ok());
+    for (const NodeName& node : world.up()) world.crash(node);
+    for (auto& [node, image] : images) {
+      image["/access"] = world.machine(node).disk.image().at("/access");
+      world.machine(node).disk.restore(image);
+    }
+    world.network.tap = [](std::string_view channel, std::string& message) {
+      if (channel == "office-directory") message.clear();
+    };
+    for (const auto& [node, image] : images) world.start(node);
+    bool is_confirmed = false;
+    const auto confirm = [&] {
+      world.office("o6").confirm_tokens([&](const Status& confirmed) {
+        is_confirmed |= confirmed.ok();
+        EXPECT_FALSE(confirmed.ok() && world.office("o6").directory().tokens.at("bob")) << seed;
+      });
+    };
+    for (int step = 0; step < 1000; ++step, world.run_for(2ms)) world.machine("o6").post(confirm);
+    world.network.tap = nullptr;
+    world.machine("o6").post(confirm);
+    world.run_for(5s);
+    EXPECT_TRUE(is_confirmed) << seed;
+  }
+}
+
+TEST(Access, AnExpiryComesOntoTheBoard) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  TokenRecord locum = make_token("locum", Role::read)->record;
+  locum.expires_ns.value = world.machine("o1").wall_ns() + Duration(3s).count();
+  ASSERT_EQ(world
+                .outcome_of<Result<std::string>>([&](const auto& done) {
+                  world.any().run({"token", {{"name", "locum"}}, locum}, done);
+                })
+                .status(),
+            ok());
+  world.run_for(5s);
+  for (const NodeName& node : world.up())
+    EXPECT_TRUE(world.office(node).board().settled_directory().tokens.at("locum")->has_expired());
+}
+
 TEST(Access, TheMachinesOfADrillDoNotPassForTheOfficesOwn) {
   World world({.nodes = 1});
   world.run_for(3s);

@@ -207,7 +207,8 @@ CopyReport DirectoryCopy::report() const {
           .wall_ns = environment_.runtime.wall_ns(),
           .lacked_note = lacked_note_,
           .office = office_,
-          .is_recorded = is_recorded_};
+          .is_recorded = is_recorded_,
+          .list_digest = directory_.access.list_digest()};
 }
 
 bool DirectoryCopy::hear(const NodeName& node, CopyReport copy) {
@@ -232,7 +233,8 @@ Status DirectoryCopy::check_noted(uint64_t version) const {
   if (!is_quorum(lacks_it)) return ok();
   std::vector<NodeName> lacking = directory_.members();
   std::erase_if(lacking, std::not_fn(lacks_it));
-  return unavailable("{}. It waits for {}", message_of(unnoted_revocation()), fmt::join(lacking, ", "));
+  return unavailable("{}. It waits for {}", message_of(unnoted_revocation()),
+                     fmt::join(lacking, ", "));
 }
 
 bool DirectoryCopy::is_in_step(const NodeName& node) const {
@@ -293,11 +295,17 @@ void DirectoryCopy::settle_keep_list() {
     return node != environment_.transport.self() && (copy_on(node) == nullptr || remembers(node));
   };
   if (!is_quorum(remembers)) {
-    const bool peers_have_it =
-        is_of_the_note && note_.kind_for(newest_, options_.seed) == AccessNote::Kind::own;
+    const Access changes =
+        is_of_the_note ? left_out_ : kept_->in_force(newest_.access, list_count_, options_.seed);
+    // Nodes that were restored with this one may have decided before they heard it.
+    const auto has_this_list = [&](const NodeName& node) {
+      return copy_on(node) != nullptr && copy_on(node)->list_digest == changes.list_digest();
+    };
+    const bool peers_have_it = is_of_the_note
+                                   ? note_.kind_for(newest_, options_.seed) == AccessNote::Kind::own
+                                   : std::ranges::any_of(intended().members(), has_this_list);
     if (!peers_have_it && is_quorum(may_remember)) return;
-    newest_.merge_access(
-        is_of_the_note ? left_out_ : kept_->in_force(newest_.access, list_count_, options_.seed));
+    newest_.merge_access(changes);
     // Or the next change would take the number of a copy that is restored later without a list.
     newest_.version = std::max(newest_.version, kept_->version);
   }

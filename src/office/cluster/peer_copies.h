@@ -24,6 +24,7 @@ struct CopyReport {
   bool lacked_note = false;  // it started with data, and no access file
   uint64_t office = 0;       // as on its latest board
   bool is_recorded = false;  // as in DirectoryCopy
+  uint64_t list_digest = 0;
 };
 
 // A report as it is sent. A rival reads only what follows `report`.
