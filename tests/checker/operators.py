@@ -240,12 +240,7 @@ class OfficeOperator(Operator):
             self.retire(old)
 
     def enrol(self, plant: Substation, within_s: float, record: Recorder, stop: Flag) -> None:
-        """Behind the back of one node, which stays cut off until the others show the new chain. It
-        returns sooner if an alarm says that a new voter waits for it."""
-
-        def voter_waits() -> bool:
-            alarms = [alarm for status in self.desk.statuses() for alarm in status["alarms"]]
-            return any(alarm["code"] == "directory_waiting" for alarm in alarms)
+        """Behind the back of one node, which stays cut off until the others show the new chain."""
 
         def is_shown() -> bool:
             return any(chain["applied"] for chain in self.desk.chains(plant.name))
@@ -264,7 +259,7 @@ class OfficeOperator(Operator):
                 healing.enter_context(storm.apart([node]))
                 what.append(f"cut [{node}]")
             order = pool.submit(self.desk.insist, "enrol", words, self.chance, "already enrolled")
-            wait_until(lambda: order.done() or voter_waits(), "enrolment", self.desk.patience_s)
+            wait_until(order.done, "enrolment", self.desk.patience_s)
             with contextlib.suppress(AssertionError):
                 wait_until(is_shown, timeout=FIRST_SPANS_S)
             time.sleep(1)

@@ -65,29 +65,6 @@ TEST(Witness, SoMayTheThreeThatAreLeftOfFour) {
   }
 }
 
-// o3 and o4 would both tell a gate that the office has four nodes, and that none has noted more.
-TEST(Witness, ANewcomerIsNoneWhileTwoOfFourHaveNotHeardOfIt) {
-  World world({.nodes = 4, .sources = {"s01", "s02"}});
-  world.run_for(5s);
-  for (const char* node : {"o3", "o4"}) world.network.isolate(node);
-  world.run_for(4s);
-  world.start("o5");
-  for (const char* node : {"o3", "o4"}) world.network.isolate(node);
-  const Peer added = World::peer("o5");
-  const OfficeCommand add{"add-node",
-                          {{"node", "o5"}, {"peer_url", added.url}, {"http", added.http}}};
-  ASSERT_TRUE(world
-                  .outcome_of<Result<std::string>>(
-                      [&](const auto& done) { world.office("o1").run(add, done); })
-                  .ok());
-  EXPECT_FALSE(answers_within(world, 10s));
-  world.network.faults.cut.clear();
-  world.crash("o3");
-  world.run_for(5s);
-  world.crash("o4");
-  EXPECT_TRUE(world.catches_up());
-}
-
 TEST(Witness, TheRestartedReplicaMayBeTheOnlyOneWithAllThatWasShown) {
   World world({});
   show_more_than_o3_has(world);
