@@ -58,7 +58,7 @@ TEST_P(AtTheDoorWithoutCompaction, OnASlowNetworkEachReplicaGetsEachByteOnce) {
   world_.network.tap = [&](std::string_view channel, const std::string& message) {
     if (channel == "office-pieces" || channel == "span-chunks") sent_bytes += message.size();
   };
-  const std::vector<SpanPtr> spans = put_a_backlog(50s);
+  const std::vector<SpanPtr> spans = put_a_backlog(75s);
   EXPECT_TRUE(world_.eventually([&] { return copies_of(spans.back()) == 3; }));
   // Twice as long as a replica waits before it pulls what a peer has.
   ASSERT_GT(world_.scheduler.now() - began_, 10s);
