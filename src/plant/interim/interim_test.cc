@@ -236,6 +236,20 @@ TEST_F(Holding, ARestartedNodesCopyIsNotTakenForAllOfAnInterim) {
   expect_all_saved();
 }
 
+TEST_F(Holding, APlantThatIsRestoredUnderOtherNamesHasTheHeldWrites) {
+  hold_without_c();
+  save(a(), 1, 2);
+  black_out();
+  const Image image = b().machine.disk.image();
+  names = {"x", "y", "z"};
+  for (const NodeName& name : names) {
+    Node& node = nodes.emplace_back(network, name);
+    node.machine.disk.restore(image);
+    start(node);
+  }
+  expect_all_saved();
+}
+
 TEST_F(Holding, TheLossOfBothCopiesIsToldOf) {
   hold_without_c();
   save(a(), 1, 2);

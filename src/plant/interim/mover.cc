@@ -36,9 +36,21 @@ void Mover::begin_round() {
   ask();
 }
 
+// Where the two copies differ, the first node was put back with its memory. So the second leads.
+std::vector<NodeName> Mover::holders_of(const Interim& interim) const {
+  std::vector<NodeName> nodes = replica_.reports().peers();
+  nodes.push_back(self_);
+  const auto is_member = std::bind_front(&Interim::has_member, &interim);
+  // The disks may have been restored to nodes of other names.
+  if (std::ranges::count_if(nodes, is_member) < 2) return nodes;
+  return {interim.second, interim.first};
+}
+
 std::set<NodeName> Mover::unheard() const {
   std::set<NodeName> nodes;
-  for (const Interim& interim : waiting_()) nodes.insert({interim.first, interim.second});
+  for (const Interim& interim : waiting_()) {
+    for (const NodeName& node : holders_of(interim)) nodes.insert(node);
+  }
   std::erase_if(nodes, [this](const NodeName& node) { return round_->parts.contains(node); });
   return nodes;
 }
@@ -64,11 +76,16 @@ void Mover::decide() {
   if (std::ranges::count(waiting, current_, &Interim::id) == 0) return round_.reset();
   std::map<NodeName, std::set<InterimId>> copies;
   for (const auto& [node, part] : round_->parts) copies[node] = part.copies;
-  for (const NodeName& node : unheard()) {
+  const std::set<NodeName> silent = unheard();
+  for (const NodeName& node : silent) {
     if (node == self_ || replica_.reports().silence(node) <= PeerReports::kFreshFor) return;
     awaited_ = node;
-    if (!std::ranges::all_of(waiting, std::bind_front(&Mover::is_given_up, this))) continue;
-    for (const Interim& interim : waiting) copies[node].insert(interim.id);
+  }
+  const bool waits = !std::ranges::all_of(waiting, std::bind_front(&Mover::is_given_up, this));
+  for (const Interim& interim : waiting) {
+    for (const NodeName& node : {interim.first, interim.second}) {
+      if (!waits || !silent.contains(node)) copies.try_emplace(node);
+    }
   }
   const auto has_begun = [this](const Interim& one) {
     return moved_of(replica_.registers(), one.id).through != LogMark{};
@@ -81,8 +98,7 @@ void Mover::decide() {
     is_near_end_ = false;
     return begin_round();
   }
-  // Where the two differ, the first node was put back with its memory, and the second is right.
-  for (const NodeName& member : {next->second, next->first}) {
+  for (const NodeName& member : holders_of(*next)) {
     const auto heard = round_->parts.find(member);
     if (heard == round_->parts.end() || heard->second.writes.empty()) continue;
     is_near_end_ = is_near_end_ || !heard->second.has_more;
@@ -104,17 +120,18 @@ void Mover::move(std::vector<InterimWrite> writes) {
 
 // Each acknowledged write was on both disks, and one of them may have lost it since.
 void Mover::finish(const Interim& interim) {
-  int heard = 0;
+  const std::vector<NodeName> holders = holders_of(interim);
+  size_t heard = 0;
   bool has_copy = false;
   bool saw_all = false;
   for (const auto& [node, part] : round_->parts) {
-    if (!interim.has_member(node)) continue;
+    if (std::ranges::count(holders, node) == 0) continue;
     const bool is_sound = part.copies.contains(interim.id) && !part.is_damaged;
     ++heard;
     has_copy = has_copy || is_sound;
     saw_all = saw_all || (is_sound && part.saw_all);
   }
-  if (heard < 2 && !saw_all && !is_given_up(interim)) return;
+  if (heard < holders.size() && !saw_all && !is_given_up(interim)) return;
   Moved moved = moved_of(replica_.registers(), interim.id);
   moved.is_all = true;
   const Note all = moved.note(interim.id);

@@ -30,6 +30,7 @@ class Mover {
 
   void begin_round();
   void ask();
+  std::vector<NodeName> holders_of(const Interim& interim) const;
   std::set<NodeName> unheard() const;
   bool is_given_up(const Interim& interim) const;
   void decide();
