@@ -13,6 +13,7 @@
 #include "base/status.h"
 #include "base/transport.h"
 #include "base/wire.h"
+#include "board/chain.h"
 #include "query/sensors/sensor_edit.h"
 #include "query/time_doubt.h"
 #include "span/model.h"
@@ -66,6 +67,16 @@ struct SourceStatus {
   std::optional<int64_t> shown_through_ns() const {
     return withholds_time() ? std::nullopt : complete_through_ns;
   }
+};
+
+// How much of a source an office shows, by a board that has passed the barrier.
+struct ShownPoint {
+  uint64_t ruling = 0;
+  board::Point point;
+  board::Standing standing = board::Standing::shown;
+  uint64_t directory = 0;  // that board's version, which a replica must have adopted
+
+  bool operator==(const ShownPoint&) const = default;
 };
 
 // What an office node said of its copy of the directory (office/cluster/roll_call.h).
