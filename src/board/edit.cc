@@ -15,7 +15,7 @@ Status apply(const ChainEdit& edit, Chains& chains) {
       Nodes(chain.replicas.begin(), chain.replicas.end()).size() < chain.replicas.size()) {
     return invalid("{} needs replicas, each on a node of its own", edit.name);
   }
-  if (edit.point && edit.ruling <= chain.ruling)
+  if ((edit.point || edit.forgets_point) && edit.ruling <= chain.ruling)
     return invalid("only a ruling may move the point of {}", edit.name);
   chain.ruling = std::max(chain.ruling, edit.ruling);
   if (edit.point) {
@@ -24,6 +24,8 @@ Status apply(const ChainEdit& edit, Chains& chains) {
     chain.point = *edit.point;
     chain.asked = {};
   }
+  if (edit.forgets_point)
+    chain = {chain.name, chain.replicas, chain.ruling, {}, Standing::inherited};
   chains.set(place, std::move(chain));
   return ok();
 }

@@ -13,6 +13,8 @@ struct ChainEdit {
   // Only with a higher ruling: the point that all later ones must lead through, if an operator has
   // set rows or a `complete_through` aside.
   std::optional<Point> point;
+  // The same: what was shown is given up, and the chain is inherited anew.
+  bool forgets_point = false;
 };
 
 struct Edit {

@@ -20,7 +20,10 @@ constexpr Duration kClerkPatience = 1800ms;  // outlasts an election
 constexpr int kClerksTriedMax = 3;
 // The roster's clock moves once a report, and a last report may still be on its way.
 constexpr Duration kSilenceUnseen = 2 * Roster::kReportEvery;
-constexpr Duration kGateTimeout = 2s;
+// A replica that keeps up has a point this soon after the two that gave it.
+constexpr Duration kReadPatience = 20ms;
+// For a reader that has no other replica to turn to.
+constexpr Duration kPinPatience = 400ms;
 constexpr Duration kAuditRetryAfter = 1s;
 constexpr Duration kDeafAfter = 10s;
 constexpr Duration kClientsFor = 10s;
@@ -71,12 +74,10 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
       room_(environment.fs, options_.data_folder + "/reserve"),
       board_({environment.runtime, room_, stamped_}, options_, directory_, roster_),
       clerk_(environment.runtime, options_, board_, directory_, roster_),
-      witness_(environment, calls_, directory_.get(), roster_),
-      attester_(environment, calls_, directory_.get()),
       paths_(environment, directory_.get(), roster_),
       door_calls_(environment),
       replicas_(
-          {environment, calls_, exchange_, directory_, attester_, board_.node(), door_calls_.port},
+          {environment, exchange_, board_.node(), door_calls_.port},
           door_calls_, options_, directory_.get(), roster_),
       door_(environment, door_calls_, directory_.get(), roster_),
       intake_(environment, options_, roster_, door_, door_calls_.port.fetcher(),
@@ -102,26 +103,16 @@ void Office::start() {
 }
 
 void Office::tick() {
-  environment_.runtime.after(Roster::kReportEvery, [this] {
-    // The trial reads of many chains then share their messages.
-    directory().sources.size() > kFewReplicas ? calls_.together([this] { tick(); }) : tick();
-  });
+  environment_.runtime.after(Roster::kReportEvery, [this] { tick(); });
   const Duration now = environment_.runtime.now();
   roster_.tick(now);
   roster_.note_laggards(directory().version);
   // Settings know of no ruling, so what a replica stored under them might be of the wrong history.
-  if (directory().version > 0) replicas_.tick(directory_.is_current(), !directory_.is_unsaved());
-  witness_.tick();
+  if (directory().version > 0) replicas_.tick(directory_.is_current());
   paths_.tick();
   disk_judge_.tick(now, data_disk_delays());
   send_report();
   door_.set_choked(paths_.is_choked() || paths_.is_alone());
-  if (paths_.is_choked()) {
-    for (const auto& [source, record] : directory().sources) {
-      if (Replica* replica = replicas_.find(source))
-        replica->give_way("its large packets do not reach the other nodes");
-    }
-  }
   door_.tick();
   intake_.tick();
   const std::set<std::string> news = roster_.take_news();
@@ -165,8 +156,6 @@ void Office::directory_changed() {
   chain_watch_.adopt();
   door_.adopt();
   intake_.adopt(directory());
-  witness_.adopt();
-  attester_.adopt();
   replicas_.adopt();
   if (directory_listener_) directory_listener_(directory());
   board_.adopt();
@@ -176,7 +165,6 @@ void Office::directory_changed() {
 // After a mere restart, each gate is still to hear the witness or was passed without it. Only the
 // latter may have been passed before a snapshot.
 void Office::close_gates(const NodeName& witness, bool may_have_restarted) {
-  witness_.forget();
   if (!may_have_restarted) {
     log::warning("{} shows that this machine was reverted or suspended, so its gates close",
                  witness);
@@ -184,10 +172,6 @@ void Office::close_gates(const NodeName& witness, bool may_have_restarted) {
     return replicas_.close_gates();
   }
   if (board_.node().state().is_open) board_.node().doubt_disk();
-  for (const auto& [source, record] : directory().sources) {
-    Replica* replica = record.placement.is_replica(witness) ? replicas_.find(source) : nullptr;
-    if (replica != nullptr && replica->report().passed_gate) replica->doubt_disk();
-  }
 }
 
 void Office::publish_readers(bool directory_is_new, const std::set<std::string>& news) {
@@ -236,7 +220,7 @@ void Office::send_report() {
   report.is_retired = directory().nodes.contains(self()) && directory().is_retired(self()) &&
                       !roster_.board().keepers().has(self());
   report.other_addresses = addresses_.to_report(directory(), roster_);
-  report.can_stand_in = board_.can_stand_in() && witness_.is_ready();
+  report.can_stand_in = board_.can_stand_in();
   report.disk_is_slow = disk_judge_.is_slow();
   if (std::optional<Alarm> alarm = disk_judge_.alarm(self()))
     report.alarms.push_back(*std::move(alarm));
@@ -316,43 +300,31 @@ void Office::take_file(SharedBytes bytes, Callback<Result<Receipt>> done, Durati
 }
 
 void Office::pin(const std::string& source, Callback<Result<PinnedSource>> done) {
-  if (readers_.lacks_replicas(source))
-    return done(unavailable("most replicas of {} are down", source));
-  const auto record = directory().sources.find(source);
-  if (record == directory().sources.end() || !record->second.retirement)
-    return read(source, true, std::move(done));
-  read(source, true,
-       [retirement = record->second.retirement,
-        done = std::move(done)](Result<PinnedSource> pinned) mutable {
-         if (pinned.ok() && is_in_force(retirement, pinned->status.state,
-                                        pinned->snapshot->position(), pinned->status.newest)) {
-           pinned->status.state = name_of(ChainState::retired);
-         }
-         done(std::move(pinned));
-       });
+  board_.pass_barrier([this, source,
+                       done = std::move(done)](const Result<board::BoardPtr>& passed) mutable {
+    if (!passed.ok()) return done(passed.status());
+    const board::Chain* chain = (*passed)->chains.find(source);
+    if (chain == nullptr) return done(unavailable("the board has yet to list {}", source));
+    replicas_.read(source,
+                   {chain->ruling, chain->point, chain->standing, (*passed)->directory->version},
+                   kPinPatience, std::move(done));
+  });
 }
 
-void Office::read(const std::string& source, bool may_give_way,
-                  Callback<Result<PinnedSource>> done) {
-  Replica* replica = replicas_.find(source);
-  if (replica == nullptr) return done(unavailable("{} has no open copy of {}", self(), source));
-  replica->read(std::move(done), may_give_way);
+void Office::read_at(const std::string& source, const ShownPoint& shown,
+                     Callback<Result<PinnedSource>> done) {
+  replicas_.read(source, shown, kReadPatience, std::move(done));
 }
 
 void Office::read_through_quorum(const std::string& source, Callback<Result<OfficeStore*>> done) {
-  read(source, false,
-       [this, source, done = std::move(done)](const Result<PinnedSource>& pinned) mutable {
-         if (!pinned.ok()) return done(pinned.status());
-         Replica* replica = replicas_.find(source);
-         if (replica == nullptr || replica->store().position() < pinned->snapshot->position()) {
-           return done(unavailable("{} has no open copy of {}", self(), source));
-         }
-         done(&replica->store());
-       });
-}
-
-void Office::hurry_pin(const std::string& source) {
-  if (Replica* replica = replicas_.find(source)) replica->hurry_reads();
+  pin(source, [this, source, done = std::move(done)](const Result<PinnedSource>& pinned) mutable {
+    if (!pinned.ok()) return done(pinned.status());
+    Replica* replica = replicas_.find(source);
+    if (replica == nullptr || replica->store().position() < pinned->snapshot->position()) {
+      return done(unavailable("{} has no open copy of {}", self(), source));
+    }
+    done(&replica->store());
+  });
 }
 
 SnapshotPtr Office::peek(const std::string& source) const {
@@ -430,31 +402,6 @@ void Office::audit_gate(const std::string& source, const std::string& nodes,
           log::error("a restart would lose the audit row of this override: {}", message_of(noted));
       });
   run_until_done(command);
-}
-
-void Office::open_gate(const std::string& source, const std::string& actor,
-                       Callback<Result<std::string>> done) {
-  const auto record = directory().sources.find(source);
-  if (record == directory().sources.end())
-    return done(not_found("no source '{}' is enrolled", source));
-  struct Progress {
-    size_t pending = 0;
-    std::vector<NodeName> opened;
-    Callback<Result<std::string>> done;
-  };
-  const std::vector<NodeName>& replicas = record->second.placement.replicas;
-  const auto progress = std::make_shared<Progress>(Progress{replicas.size(), {}, std::move(done)});
-  for (const NodeName& node : replicas) {
-    calls_.call(node, OpenGate{source}, kGateTimeout, [=, this](const Result<Done>& opened) {
-      if (opened.ok()) progress->opened.push_back(node);
-      if (--progress->pending > 0) return;
-      if (progress->opened.empty())
-        return progress->done(refused("no replica of {} waits", source));
-      const std::string nodes = fmt::format("{}", fmt::join(progress->opened, " and "));
-      audit_gate(source, nodes, actor);
-      progress->done(fmt::format("{} no longer waits on {}", source, nodes));
-    });
-  }
 }
 
 Result<std::string> Office::open_directory_gate(const std::string& actor) {

@@ -23,7 +23,6 @@
 #include "office/door/office_door.h"
 #include "office/intake/intake.h"
 #include "office/replica/replica_set.h"
-#include "office/replica/witness.h"
 #include "office/status/chain_watch.h"
 #include "office/status/rollout.h"
 #include "query/sensors/sensor_history.h"
@@ -76,8 +75,9 @@ class Office final : public Sources {
         [done = std::move(done)](const auto& board) mutable { done(board.status()); });
   }
   void pin(const std::string& source, Callback<Result<PinnedSource>> done) override;
-  void together(absl::FunctionRef<void()> act) override { calls_.together(act); }
-  void hurry_pin(const std::string& source) override;
+  // The rows of this node's replica up to exactly that point, or soon `unavailable`.
+  void read_at(const std::string& source, const ShownPoint& shown,
+               Callback<Result<PinnedSource>> done);
   SnapshotPtr peek(const std::string& source) const override;
   const SensorHistory& sensors() const override { return sensors_; }
   const std::vector<AuditEvent>& office_audit() const { return directory().audit; }
@@ -89,9 +89,6 @@ class Office final : public Sources {
 
   // With `unavailable`, the command may yet take effect.
   void run(const OfficeCommand& command, Calls::Respond<OfficeCommand> done);
-  // Opens every replica of `source` that waits at its boot gate.
-  void open_gate(const std::string& source, const std::string& actor,
-                 Callback<Result<std::string>> done);
   // Lets the office go on with the nodes that are up, or lets it be founded or grow without others.
   Result<std::string> open_directory_gate(const std::string& actor);
   Rollout rollout(Rollout::Depth depth = Rollout::Depth::readiness) const {
@@ -127,7 +124,6 @@ class Office final : public Sources {
   void tick();
   void directory_changed();
   void close_gates(const NodeName& witness, bool may_have_restarted);
-  void read(const std::string& source, bool may_give_way, Callback<Result<PinnedSource>> done);
   void publish_readers(bool directory_is_new, const std::set<std::string>& news = {});
   bool is_deaf(const NodeName& node);
   void send_report();
@@ -160,8 +156,6 @@ class Office final : public Sources {
   ReservedRoom room_;
   OfficeBoard board_;
   DirectoryClerk clerk_;
-  Witness witness_;
-  Attester attester_;
   PathWatch paths_;
   DoorCalls door_calls_;
   SpanExchange exchange_{environment_, &door_calls_.port};

@@ -138,8 +138,6 @@ TEST_P(RevertedNode, NorIfItHadNotHeardThatOneSinceItsStart) {
   world.restart("o2");
   world.run_for(2s);
   ASSERT_EQ(world.office("o2").open_directory_gate("ada").status(), ok());
-  const auto open = [&](const auto& done) { world.office("o2").open_gate("s01", "ada", done); };
-  ASSERT_EQ(world.outcome_of<Result<std::string>>(open).status(), ok());
   ASSERT_TRUE(world.eventually([&] { return world.read_on("o2").ok(); }));
   world.network.isolate("o2");
   world.run_for(10ms);

@@ -145,7 +145,7 @@ HttpResponse override_gate(Runtime& runtime, Office& office, const HttpRequest& 
       runtime, kCommandTimeout,
       [&office, source = request.parameter("source"), actor = request.principal](auto reply) {
         if (source.empty()) return reply(office.open_directory_gate(actor));
-        office.open_gate(source, actor, std::move(reply));
+        office.run({"override-chain", {{"source", source}}, {}, actor}, std::move(reply));
       }));
 }
 

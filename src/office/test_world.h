@@ -37,6 +37,8 @@ class World {
     std::vector<SharedBytes> sent;
   };
 
+  static constexpr Duration kReadTimeout = 4s;  // a barrier, and the wait for a replica
+
   explicit World(Options options)
       : scheduler(options.seed), network(scheduler), options_(std::move(options)) {
     for (size_t node = 1; node <= options_.nodes; ++node)
@@ -118,7 +120,6 @@ class World {
         if (pinned.ok()) note_read(source, floor, pinned->snapshot->last());
         done(pinned);
       });
-      machine(name).after(Sources::kHurryEvery, [=, this] { office(name).hurry_pin(source); });
     });
   }
   Result<PinnedSource> read_on(const NodeName& name, const std::string& source = "s01") {

@@ -142,7 +142,7 @@ void Chain::restore_office() {
   advice_followed_ = 0;
 }
 
-void Chain::leave_it_to_the_witnesses() {
+void Chain::leave_it_to_the_board() {
   const auto write_and_read = [this] {
     for (int step = 0; step < 15; ++step) {
       work();
@@ -151,7 +151,7 @@ void Chain::leave_it_to_the_witnesses() {
     }
   };
   regain_link();
-  office_.leave_it_to_the_witnesses(source_, [&] {
+  office_.leave_it_to_the_board(source_, [&] {
     write_and_read();
     lose_link();
   });

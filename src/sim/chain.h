@@ -31,7 +31,7 @@ class Chain {
   // The whole office goes back to its last backup, and with it all that this chain has shown.
   void restore_office();
 
-  void leave_it_to_the_witnesses();
+  void leave_it_to_the_board();
 
   // Ends this chain's faults. The office must then come to show just what the plant saved.
   void require_recovery();

@@ -27,9 +27,9 @@ Headquarters::Headquarters(Run& run, const std::vector<std::string>& sources, bo
     : run_(run), site_(run), by_folder_(run.chance(0.3)), to_fixed_nodes_(run.chance(0.5)) {
   site_.network().tap = office_wiretap(run);
   std::vector<Peer> peers(moving || run.chance(0.2) ? 4 : 3);
-  if (run.chooses("witnesses", 0.25)) {
-    run.mark("office with witnesses");
-    peers.resize(5);
+  if (run.chooses("six nodes", 0.25)) {
+    run.mark("office of six");
+    peers.resize(6);
   }
   for (size_t i = 0; i < peers.size(); ++i) {
     peers[i].name = fmt::format("o{}", i + 1);
@@ -56,7 +56,7 @@ Headquarters::Headquarters(Run& run, const std::vector<std::string>& sources, bo
   if (moving) options.replace_after = 4s;
   for (const Peer& peer : peers) {
     site_.add(*nodes_.emplace_back(
-        std::make_unique<OfficeNode>(run, site_.network(), peer.name, options)));
+        std::make_unique<OfficeNode>(run, site_.network(), peer.name, options, boards_)));
   }
   if (run.chooses("gateways", 0.35)) outposts_.emplace(run, nodes_);
   if (run.chance(0.1)) {
@@ -160,7 +160,6 @@ void Headquarters::read_on(const NodeName& name, const std::string& source,
                       [&node, done = std::move(done)](const Result<PinnedSource>& pinned) mutable {
                         if (pinned.ok()) done(node, *pinned);
                       });
-    node.machine.after(Sources::kHurryEvery, [&node, source] { node.process->hurry_pin(source); });
   });
 }
 
@@ -232,8 +231,8 @@ void Headquarters::drain_or_restore_a_node() {
   command({"drain-node", {{"node", run_.pick(nodes_)->name()}}});
 }
 
-void Headquarters::leave_it_to_the_witnesses(const std::string& source,
-                                             const std::function<void()>& meanwhile) {
+void Headquarters::leave_it_to_the_board(const std::string& source,
+                                         const std::function<void()>& meanwhile) {
   heal();
   run_.run_for(3s);
   std::vector<OfficeNode*> replicas;
@@ -242,7 +241,7 @@ void Headquarters::leave_it_to_the_witnesses(const std::string& source,
       replicas.push_back(node.get());
   }
   if (replicas.size() != 3) return;
-  run_.mark("left to the witnesses");
+  run_.mark("left to the board");
   std::ranges::rotate(replicas, replicas.begin() + run_.below(3));
   site_.network().isolate(replicas[0]->name());
   meanwhile();
@@ -303,6 +302,7 @@ void Headquarters::restore() {
     if (!image.ok()) return run_.require(at("the backup cannot be restored", image.status()));
     images.push_back(*std::move(image));
   }
+  boards_.forget();
   site_.restore_all(images);
   site_.start_all();
 }

@@ -49,8 +49,8 @@ class Headquarters {
   void raise_held_max();
   void drain_or_restore_a_node();
   // One replica is cut off `meanwhile`. Then one of the others dies and one forgets, so that only
-  // the witnesses know what was shown.
-  void leave_it_to_the_witnesses(const std::string& source, const std::function<void()>& meanwhile);
+  // the board knows what was shown.
+  void leave_it_to_the_board(const std::string& source, const std::function<void()>& meanwhile);
   // As `weir import` uploads them, to any node that runs.
   void import(const std::vector<SharedBytes>& files);
   // Brings the office's one backup up to date. `done` runs only if that succeeds.
@@ -114,6 +114,7 @@ class Headquarters {
   Run& run_;
   Site site_;
   ColdService cold_{run_, site_};
+  Boards boards_;
   std::vector<std::unique_ptr<OfficeNode>> nodes_;
   std::optional<Outposts> outposts_;
   bool by_folder_;

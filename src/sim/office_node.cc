@@ -20,6 +20,9 @@ constexpr std::array<std::pair<std::string_view, const char*>, 6> kMarkedCounter
 Status OfficeNode::launch() {
   WEIR_TRY(machine.disk.make_folder(options.data_folder));
   WEIR_ASSIGN(process, office::Office::open(machine.environment(), options));
+  process->board().watch([this](const board::Board& /*before*/, const board::Board& settled) {
+    run_.require(boards_.judge(settled));
+  });
   if (!paths_of_chains("/cache", "/solver/mixes").empty()) run_.mark("start with unsolved packets");
   if (!paths_of_chains("/cache", "/solver/growing").empty()) run_.mark("start with a partial span");
   for (const std::string& folder : paths_in(options.data_folder + "/deferred")) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "office/office.h"
+#include "sim/boards.h"
 #include "sim/listener.h"
 #include "sim/site.h"
 
@@ -11,8 +12,9 @@ class OfficeNode final : public Server {
  public:
   static constexpr const char* kLanding = "/landing";
 
-  OfficeNode(Run& run, fake::Network& network, const NodeName& name, office::OfficeOptions options)
-      : Server(network, name), options(std::move(options)), run_(run) {}
+  OfficeNode(Run& run, fake::Network& network, const NodeName& name, office::OfficeOptions options,
+             Boards& boards)
+      : Server(network, name), options(std::move(options)), run_(run), boards_(boards) {}
 
   bool running() const override { return process != nullptr; }
   Status launch() override;
@@ -41,6 +43,7 @@ class OfficeNode final : public Server {
   void mark_metrics();
 
   Run& run_;
+  Boards& boards_;
 };
 
 }  // namespace weir::sim

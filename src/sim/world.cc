@@ -102,7 +102,7 @@ class World {
         std::ranges::all_of(chains_, &Chain::has_shown_rows)) {
       office_.shorten_retention();
     }
-    if (run_.chooses("left to the witnesses", 0.05)) chains_.front().leave_it_to_the_witnesses();
+    if (run_.chooses("left to the board", 0.05)) chains_.front().leave_it_to_the_board();
     const bool catching_up = run_.chooses("catch-up", chains_.size() > 1 ? 0.5 : 0.2);
     if (catching_up) {
       run_.mark("storm during a catch-up");

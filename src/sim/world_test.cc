@@ -63,7 +63,7 @@ TEST(CatchUps, EachRarePathIsTaken) {
                                "leader with a hung outbox",
                                "hung reads or writes",
                                "wrong span refused",
-                               "office with witnesses",
+                               "office of six",
                                "slow or hung disk",
                                "large packets lost"};
   for (uint64_t seed = 2000; seed < 2500 && !unseen.empty(); ++seed) {

@@ -107,7 +107,7 @@ SourceRecord upgrade(const version_1::SourceRecord& old) {
                       .retired_epochs = old.retired_epochs,
                       .awaited = old.awaited};
   if (const std::optional<version_1::Move>& move = old.placement.move) {
-    source.placement.move = Move{move->joining, move->leaving, move->stopped};
+    source.placement.move = Move{move->joining, move->leaving};
   }
   for (const version_1::BreakRecord& record : old.breaks) source.breaks.push_back(upgrade(record));
   if (old.pending_break) source.pending_break = upgrade(*old.pending_break);

@@ -24,6 +24,10 @@ std::vector<NodeName> Placement::holders() const {
   return nodes;
 }
 
+std::vector<NodeName> Placement::counted() const {
+  return replicas.size() == 1 && move && move->leaving.empty() ? replicas : holders();
+}
+
 size_t Directory::load_of(const NodeName& node) const {
   return std::ranges::count_if(sources, [&](const auto& source) {
     const Placement& placement = source.second.placement;

@@ -42,12 +42,11 @@ struct NodeRecord {
   static constexpr size_t kPackedFields = 4;
 };
 
-// `joining` copies the chain first. Then `leaving`, if it is alive, stops; `joining` copies up to
-// its final position; and the two change places.
+// `joining` copies the chain, and takes the place of `leaving` once it has the board's point.
 struct Move {
   NodeName joining;
-  NodeName leaving;      // empty if the chain only gains a replica
-  bool stopped = false;  // whether `leaving` must stop now
+  NodeName leaving;  // empty if the chain only gains a replica
+  wire::Retired<bool> stopped;
   // Beside a lone replica, the third copies too. So the chain has two only for a moment.
   NodeName next_joining;
   bool is_forced = false;  // `leaving` was down, failed or draining, so its return ends the move
@@ -67,11 +66,8 @@ struct Placement {
   bool is_replica(const NodeName& node) const;
   // The replicas and the nodes that are joining them.
   std::vector<NodeName> holders() const;
-  // Whether the joining node can pass its gate now, since every later read has a replica that
-  // stays. A lone replica's reads are on no other.
-  bool joins_by_the_gate() const {
-    return move && (move->stopped || (move->leaving.empty() && replicas.size() > 1));
-  }
+  // Those whose reports move the board's point. A lone replica does not wait for its first peers.
+  std::vector<NodeName> counted() const;
   size_t majority() const { return replicas.size() / 2 + 1; }
 };
 
@@ -109,7 +105,7 @@ struct SourceRecord {
   uint64_t rulings = 0;
   std::set<uint64_t> retired_epochs;
   std::vector<BreakRecord> breaks;
-  // Replicas do not answer until they agree on where the old lineage ends. If another history is to
+  // Replicas take no files until they agree on where the old lineage ends. If another history is to
   // follow, they first apply what their pools have of the old one, which `path` then names.
   std::optional<BreakRecord> pending_break;
   bool awaited = false;  // it takes no file until all its replicas are open
@@ -123,6 +119,10 @@ struct SourceRecord {
   std::optional<RetentionRecord> retention;  // with its floors
   std::optional<DueAdmission> due_admission;
   std::vector<Standstill> standstills;  // one for each place at which it has been retired
+  uint64_t overrides = 0;               // how often an operator has given up what was shown
+
+  // As on the board.
+  uint64_t ruling() const { return breaks.size() + clocks.count + overrides; }
 };
 
 // What the office is called in its cold store (cold/cold_tier.h).

@@ -14,9 +14,8 @@ std::string_view name_of(ChainState state) {
 }
 
 std::string_view name_of(ReplicaState state) {
-  return name_in(std::to_array<std::string_view>(
-                     {"open", "gated", "joining", "leaving", "diverged", "failed"}),
-                 state);
+  return name_in(
+      std::to_array<std::string_view>({"open", "gated", "joining", "diverged", "failed"}), state);
 }
 
 std::string describe(const std::vector<LeftRun>& runs) {

@@ -1,5 +1,5 @@
 // What each office node tells the others of its progress (report_pace.h). It steers files, repairs
-// and moves. It may be stale, so no read and no gate ever rests on it. What is only for people is
+// and moves. It may be stale, so no read ever rests on it. What is only for people is
 // in chain_report.h.
 #pragma once
 
@@ -31,10 +31,9 @@ std::string_view name_of(ChainState state);
 
 enum class ReplicaState : uint8_t {
   open,
-  gated,     // takes files, but has yet to catch up with both peers
+  gated,     // has yet to reach the board's point since it started
   joining,   // copies the chain, and is not yet a replica
-  leaving,   // stopped at its final position, for its successor to copy
-  diverged,  // holds a history that both peers contradict
+  diverged,  // holds another history than the one that is shown
   failed,    // its store cannot be opened
 };
 std::string_view name_of(ReplicaState state);
@@ -96,7 +95,6 @@ struct ReplicaReport {
   bool copies_later = false;         // it is the third copy (replica/third_copy.h)
   bool leans_on_peers = false;       // it has lately had to fetch from them what it lacked
   bool at_rest = false;              // no span is on its way into the store
-  bool passed_gate = false;          // which a joining one does before it takes its place
   std::set<NodeName> dissenters;     // the peers that hold another history
   uint64_t lineage = 0;
   uint64_t stored_bytes = 0;
@@ -110,7 +108,7 @@ struct ReplicaReport {
   Runs pooled;                  // while forked, of whichever history
   std::vector<LeftRun> left_out;
   std::optional<int64_t> given_ns;  // no read here has given a later `complete_through`
-  Position agreed;                  // the furthest of its own that a read with it has shown
+  Position shown;                   // the last point of the board that it has had
   ChainProgress chain;
   std::optional<WithheldTime> withheld;
   bool hears_nothing = false;             // for long, by its own count
@@ -121,7 +119,6 @@ struct ReplicaReport {
   Position signed_through;
   uint64_t cold_bytes = 0;
   uint64_t erasure_digest = 0;  // as ColdKeeper gives it
-  Position served;              // by its last read. `agreed` also counts a gated peer's
   // It may lack some of what its peers have and do not show: the spans behind a gap, and their
   // pools. Reads need none of that, but it may be the only copy (replica/copy_watch.h).
   bool lacks_copies = false;

@@ -1,4 +1,4 @@
-// The other nodes, as far as their reports show them.
+// The other nodes, as far as their reports and the latest board show them.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -72,6 +72,8 @@ class Roster {
   // This node's latest settled board, or until it has one, the board that it found on its disk.
   void follow(board::BoardPtr board) { board_ = std::move(board); }
   const board::Board& board() const { return *board_; }
+  // Null if that board lacks it.
+  const board::Chain* chain(const std::string& source) const { return board_->chains.find(source); }
   // This node has passed a barrier that began then, and has adopted that board's directory.
   void note_in_step(Duration began) { in_step_at_ = began; }
   // Whether such a barrier began less than kDownAfter ago.

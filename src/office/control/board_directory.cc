@@ -4,14 +4,9 @@
 #include <ranges>
 
 #include "office/cluster/directory_file.h"
-#include "office/replica/board_copy.h"
 
 namespace weir::office {
 namespace {
-
-uint64_t ruling_of(const SourceRecord& source) {
-  return board_ruling(source.breaks.size(), source.clocks.count);
-}
 
 // A drained node stays a member, so that it can still answer queries until it is switched off.
 board::Members members_of(const Directory& directory) {
@@ -24,8 +19,10 @@ board::Members members_of(const Directory& directory) {
 // time, though. Its replicas withhold their time until it has reached the one that the break notes.
 Result<board::ChainEdit> edit_chain(const std::string& name, SourceRecord& source,
                                     const SourceRecord* before, const board::Chain* chain) {
-  board::ChainEdit edit{name, source.placement.holders(), ruling_of(source)};
+  board::ChainEdit edit{name, source.placement.counted(), source.ruling()};
   if (before == nullptr || chain == nullptr) return edit;
+  edit.forgets_point = source.overrides > before->overrides;
+  if (edit.forgets_point) return edit;
   bool drops_time = source.clocks.count > before->clocks.count;
   for (BreakRecord& record : source.breaks) {
     if (std::ranges::count(before->breaks, record.facts, &BreakRecord::facts) > 0) continue;
@@ -51,8 +48,8 @@ board::Seed seed_of(const Directory& directory) {
   for (const auto& [seat, holder] : directory.seats) seed.keepers.insert(holder);
   for (const auto& [name, source] : directory.sources) {
     seed.chains.push_back({.name = name,
-                           .replicas = source.placement.holders(),
-                           .ruling = ruling_of(source),
+                           .replicas = source.placement.counted(),
+                           .ruling = source.ruling(),
                            .standing = board::Standing::inherited});
   }
   return seed;
@@ -99,6 +96,24 @@ Result<board::Edit> edit_to(Directory next, const Directory& directory, const bo
   }
   edit.directory_entry = share(encode_entry(std::move(next)));
   return edit;
+}
+
+Status check_moves(const Patch& patch, const Directory& directory, const board::Board& last,
+                   const board::Tally& tally) {
+  for (const auto& [name, source] : patch.sources) {
+    const board::Chain* chain = last.chains.find(name);
+    if (chain == nullptr) continue;
+    const Placement& before = directory.sources.at(name).placement;
+    if (!before.move || !before.is_replica(before.move->leaving) ||
+        source.placement.is_replica(before.move->leaving)) {
+      continue;
+    }
+    if (tally.whole_copies(*chain, before.move->leaving) <
+        std::min<size_t>(2, source.placement.replicas.size())) {
+      return unavailable("too few replicas of {} have its point", name);
+    }
+  }
+  return ok();
 }
 
 Result<bool> BoardDirectory::follow(const board::Board& settled) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "board/edit.h"
+#include "board/tally.h"
 #include "office/cluster/directory.h"
 
 namespace weir::office {
@@ -21,6 +22,11 @@ Result<board::Edit> edit_of(Patch patch, const Directory& directory, const board
 
 // The edit that takes `last`, whose directory is `directory`, to the later directory `next`.
 Result<board::Edit> edit_to(Directory next, const Directory& directory, const board::Board& last);
+
+// `unavailable` if that patch of the planner's ends a move while the replicas that stay lack the
+// board's point. The planner goes by reports, which are older than the tally.
+Status check_moves(const Patch& patch, const Directory& directory, const board::Board& last,
+                   const board::Tally& tally);
 
 // Follows settled boards, at the cost of what is new in each.
 class BoardDirectory {

@@ -13,6 +13,7 @@
 #include "office/cluster/options.h"
 #include "office/cluster/requests.h"
 #include "office/control/clock_command.h"
+#include "office/control/override_command.h"
 #include "office/control/placement_planner.h"
 #include "office/control/retire_command.h"
 #include "office/control/ruling_replicas.h"
@@ -57,26 +58,28 @@ class Planner {
 
   Result<Patch> plan() {
     using Verb = Result<std::string> (Planner::*)();
-    static const std::map<std::string, Verb> kVerbs = {{"add-node", &Planner::add_node},
-                                                       {"drain-node", &Planner::drain_node},
-                                                       {"replace-node", &Planner::replace_node},
-                                                       {"enrol", &Planner::enrol},
-                                                       {"add-key", &Planner::add_key},
-                                                       {"revoke-key", &Planner::revoke_key},
-                                                       {"new-lineage", &Planner::new_lineage},
-                                                       {"dismiss-fork", &Planner::dismiss_fork},
-                                                       {"token", &Planner::change_token},
-                                                       {"override", &Planner::note_gate},
-                                                       {"retention", &Planner::note_change},
-                                                       {"cold", &Planner::note_change},
-                                                       {"sensors", &Planner::edit_sensors},
-                                                       {"retire", &Planner::retire},
-                                                       {"amend", &Planner::edit_sensors},
-                                                       {"upgrade", &Planner::upgrade},
-                                                       {"clock", &Planner::accept_clock},
-                                                       {"retire-key", &Planner::retire_key},
-                                                       {"admit", &Planner::admit},
-                                                       {"discard", &Planner::discard}};
+    static const std::map<std::string, Verb> kVerbs = {
+        {"add-node", &Planner::add_node},
+        {"drain-node", &Planner::drain_node},
+        {"replace-node", &Planner::replace_node},
+        {"enrol", &Planner::enrol},
+        {"add-key", &Planner::add_key},
+        {"revoke-key", &Planner::revoke_key},
+        {"new-lineage", &Planner::new_lineage},
+        {"dismiss-fork", &Planner::dismiss_fork},
+        {"token", &Planner::change_token},
+        {"override", &Planner::note_gate},
+        {"override-chain", &Planner::override_source},
+        {"retention", &Planner::note_change},
+        {"cold", &Planner::note_change},
+        {"sensors", &Planner::edit_sensors},
+        {"retire", &Planner::retire},
+        {"amend", &Planner::edit_sensors},
+        {"upgrade", &Planner::upgrade},
+        {"clock", &Planner::accept_clock},
+        {"retire-key", &Planner::retire_key},
+        {"admit", &Planner::admit},
+        {"discard", &Planner::discard}};
     const auto verb = kVerbs.find(command_.verb);
     if (verb == kVerbs.end()) return not_found("the office has no command '{}'", command_.verb);
     for (const auto& [name, value] : command_.arguments) {
@@ -93,6 +96,7 @@ class Planner {
     }
     patch_.based_on = directory_.version;
     patch_.event = AuditEvent{{}, wall_ns_, command_.actor, command_.verb, std::move(detail)};
+    if (command_.verb == "override-chain") patch_.event->action = "override";
     return patch_;
   }
 
@@ -188,7 +192,6 @@ class Planner {
     if (!source.lands_on.empty() && !directory_.nodes.contains(source.lands_on)) {
       return not_found("the office has no node '{}'", source.lands_on);
     }
-    // A chain cannot open until all its replicas have answered once.
     const std::vector<NodeName> replicas =
         Balance(directory_, available_nodes(directory_, roster_)).fill(source);
     if (replicas.size() < std::min(kReplicasPerChain, directory_.members().size())) {
@@ -320,6 +323,11 @@ class Planner {
   Result<std::string> accept_clock() {
     WEIR_ASSIGN(SourceRecord* const source, edit_source());
     return accept_clocks(argument("source"), argument("reason"), roster_, *source);
+  }
+
+  Result<std::string> override_source() {
+    WEIR_ASSIGN(SourceRecord* const source, edit_source());
+    return override_chain(argument("source"), roster_, *source);
   }
 
   Result<std::string> change_token() {

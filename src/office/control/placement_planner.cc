@@ -22,6 +22,9 @@ constexpr Duration kCatchUpMin = 1min;
 // copying.
 constexpr uint64_t kCopiedBytesPerSecond = 1'000'000'000;
 constexpr Duration kPatienceMax = 24h;
+// A chain with one replica left shows no new rows. This outlasts a restart of the others.
+constexpr Duration kRescueAfter = 10s;
+constexpr size_t kRescuesAtOnceMax = 64;
 // After a ruling. The plant repeats its live spans every 12 s.
 constexpr Duration kProofsAwaitedFor = 20s;
 
@@ -43,6 +46,7 @@ class PlacementPlanner {
       return Patch{.based_on = directory_.version, .settles_electorate = true};
     if (std::optional<Patch> patch = note_zones()) return patch;
     if (std::optional<Patch> patch = admit()) return patch;
+    if (std::optional<Patch> patch = rescue()) return patch;
     if (!all_have_this_version()) return std::nullopt;
     for (const auto step : {&PlacementPlanner::place_again, &PlacementPlanner::finish_break,
                             &PlacementPlanner::begin_due_admission, &PlacementPlanner::advance_move,
@@ -102,21 +106,14 @@ class PlacementPlanner {
     return is_working(roster_, node) && !must_go(node) && can_take(node, name);
   }
 
-  // A replica that has stopped to leave cannot help to outvote one that went astray.
-  bool is_disputed(const std::string& name, const Placement& placement) const {
-    return std::ranges::any_of(placement.replicas, [&](const NodeName& node) {
-      return roster_.is_open(node, name) && !roster_.replica_on(node, name)->dissenters.empty();
-    });
-  }
-
   // A move that waits for a lost replica would keep that one from being replaced.
   bool is_hopeless(const std::string& name, const Placement& placement, const Move& move) const {
     const auto is_lost = [&](const NodeName& node) {
       return has_failed(node, name) || (!is_working(roster_, node) && must_go(node));
     };
     if (!can_go_on_joining(move.joining, name)) return true;
-    if (move.stopped) return is_disputed(name, placement);
-    return !(placement.is_replica(move.leaving) && is_lost(move.leaving)) &&
+    return !(placement.is_replica(move.leaving) &&
+             (is_lost(move.leaving) || !is_working(roster_, move.leaving))) &&
            std::ranges::any_of(placement.replicas, is_lost);
   }
 
@@ -132,6 +129,14 @@ class PlacementPlanner {
     });
   }
 
+  // Nothing says what an inherited chain has shown, so any of its replicas may have the only copy.
+  bool has_source(const std::string& name, const Placement& placement) const {
+    const board::Chain* chain = roster_.chain(name);
+    return (chain == nullptr || chain->standing == board::Standing::shown) &&
+           std::ranges::any_of(placement.replicas,
+                               [&](const NodeName& node) { return roster_.is_open(node, name); });
+  }
+
   Patch change(const std::string& name, SourceRecord source,
                std::optional<AuditEvent> noted = {}) const {
     source.placement.version = directory_.sources.at(name).placement.version + 1;
@@ -140,8 +145,7 @@ class PlacementPlanner {
             .event = std::move(noted)};
   }
 
-  // A replica opens only once both peers have answered. Until the chain takes files it has nothing
-  // to lose, so it may do without one that cannot.
+  // Until the chain takes files it has nothing to lose, so a replica is replaced without a copy.
   std::optional<Patch> place_again(const std::string& name, const SourceRecord& source) const {
     if (!source.awaited || source.placement.move) return std::nullopt;
     for (const NodeName& node : source.placement.replicas) {
@@ -202,7 +206,7 @@ class PlacementPlanner {
   }
 
   // Ticks between two gaps, as a full disk leaves them, pass for a third history's until the
-  // repeats have filled one of the gaps. No read is served meanwhile, so the wait is short.
+  // repeats have filled one of the gaps. No new row shows meanwhile, so the wait is short.
   bool may_yet_be_proved(const SourceRecord& source,
                          const std::vector<const ReplicaReport*>& open) const {
     const std::optional<Successor> successor = successor_among(open);
@@ -216,7 +220,7 @@ class PlacementPlanner {
            std::ranges::any_of(source.placement.replicas, finds_it_recent);
   }
 
-  // A majority at rest at one position covers every read that was ever served.
+  // A majority at rest at one position has the board's point.
   std::optional<Patch> finish_break(const std::string& name, const SourceRecord& source) const {
     if (!source.pending_break) return std::nullopt;
     const std::vector<const ReplicaReport*> open = ruling_replicas(name, source.placement, roster_);
@@ -259,7 +263,7 @@ class PlacementPlanner {
     });
   }
 
-  // A read of two replicas needs both. So a lone one gains two copies at once, and if one of two
+  // A point on two replicas needs both. So a lone one gains two copies at once, and if one of two
   // goes down, the copy that was to be the third takes its place.
   std::optional<Move> revised_gain(const std::string& name, const SourceRecord& source) const {
     const std::vector<NodeName>& replicas = source.placement.replicas;
@@ -286,6 +290,19 @@ class PlacementPlanner {
            nearly_current(name, placement, *joining);
   }
 
+  // Beside that of the joining node. The clerk checks this again, by its tally (board_directory.h).
+  bool has_second_copy(const std::string& name, const Placement& placement,
+                       const NodeName& leaving) const {
+    const board::Chain* chain = roster_.chain(name);
+    return placement.replicas.size() == 1 ||
+           std::ranges::any_of(placement.replicas, [&](const NodeName& node) {
+             if (node == leaving || !roster_.is_open(node, name)) return false;
+             const ReplicaReport& replica = *roster_.replica_on(node, name);
+             return chain == nullptr || replica.position >= chain->point.position ||
+                    replica.chain.lag.value_or(Duration::max()) <= kNearlyCurrent;
+           });
+  }
+
   std::optional<Patch> advance_move(const std::string& name, const SourceRecord& source) const {
     if (!source.placement.move || source.pending_break) return std::nullopt;
     const Move& move = *source.placement.move;
@@ -298,47 +315,20 @@ class PlacementPlanner {
       next.placement.move = revised;
       return change(name, std::move(next));
     }
-    const ReplicaReport* joining = roster_.replica_on(move.joining, name);
-    // It must not take its place with a gate that a dead node could keep shut.
-    const bool passed_gate = joining != nullptr && joining->passed_gate &&
-                             joining->placement_version == source.placement.version;
-    // Nor may the old replica stand still while its successor has no room for what it holds.
-    const bool is_held_up =
-        joining != nullptr && !joining->copied_from.contains(move.leaving) &&
-        joining->cannot_copy && can_hand_over(move.leaving, name, roster_) &&
-        roster_.replica_on(move.leaving, name)->state == ReplicaState::leaving &&
-        roster_.still_for(move.leaving, name) >= Roster::kDownAfter;
-    if (move.stopped &&
-        (is_held_up || (!passed_gate && !others_open(name, source.placement, move.leaving)))) {
-      next.placement.move->stopped = false;
-      return change(name, std::move(next));
-    }
-    if (joining == nullptr || joining->state != ReplicaState::joining) return std::nullopt;
-    if (source.placement.joins_by_the_gate() && !passed_gate) return std::nullopt;
+    if (!has_source(name, source.placement) || !has_copied(move.joining, name, source.placement))
+      return std::nullopt;
     if (!move.next_joining.empty() && !has_copied(move.next_joining, name, source.placement)) {
       return std::nullopt;
     }
-
     // A node that has just started is still opening its copy.
     if (is_working(roster_, move.leaving) && roster_.replica_on(move.leaving, name) == nullptr)
       return std::nullopt;
     const bool planned = can_hand_over(move.leaving, name, roster_);
-    if (planned && !joining->has_unshown_of(move.leaving, *roster_.replica_on(move.leaving, name)))
+    if (planned && !roster_.replica_on(move.joining, name)
+                        ->has_unshown_of(move.leaving, *roster_.replica_on(move.leaving, name))) {
       return std::nullopt;
-    if (planned && move.stopped) {
-      const ReplicaReport& leaving = *roster_.replica_on(move.leaving, name);
-      if (leaving.placement_version != source.placement.version || !leaving.at_rest ||
-          joining->position < leaving.position) {
-        return std::nullopt;
-      }
-    } else if (!others_open(name, source.placement, move.leaving) ||
-               !nearly_current(name, source.placement, *joining)) {
-      return std::nullopt;
-    } else if (planned) {
-      if (is_disputed(name, source.placement)) return std::nullopt;
-      next.placement.move->stopped = true;
-      return change(name, std::move(next));
     }
+    if (!has_second_copy(name, source.placement, move.leaving)) return std::nullopt;
     next.placement = after_move(source.placement, move);
     return change(name, std::move(next), event("replica moved", describe(name, move, planned)));
   }
@@ -362,11 +352,44 @@ class PlacementPlanner {
 
   std::optional<Patch> replace(const std::string& name, const SourceRecord& source,
                                const NodeName& leaving) const {
-    if (!others_open(name, source.placement, leaving)) return std::nullopt;
+    if (!has_source(name, source.placement)) return std::nullopt;
     const std::optional<NodeName> joining = destination(name, source, leaving);
     if (!joining) return std::nullopt;
     return begin_move(name, source,
                       {.joining = *joining, .leaving = leaving, .is_forced = !leaving.empty()});
+  }
+
+  // The first of the chain's lost replicas, if only one is left.
+  std::optional<NodeName> starved_by(const std::string& name, const SourceRecord& source) const {
+    const Placement& placement = source.placement;
+    if (placement.move || source.awaited) return std::nullopt;
+    const auto is_lost = [&](const NodeName& node) {
+      return roster_.silent_for(node) >= kRescueAfter || has_failed(node, name);
+    };
+    const size_t lost = std::ranges::count_if(placement.replicas, is_lost);
+    if (lost == 0 || lost + 1 != placement.replicas.size() || !has_source(name, placement))
+      return std::nullopt;
+    return *std::ranges::find_if(placement.replicas, is_lost);
+  }
+
+  // Each such chain gets a second copy at once, however large it is and however many there are.
+  std::optional<Patch> rescue() const {
+    std::optional<Directory> after;
+    Patch all{.based_on = directory_.version};
+    for (const auto& [name, source] : directory_.sources) {
+      const std::optional<NodeName> lost = starved_by(name, source);
+      if (!lost || all.sources.size() == kRescuesAtOnceMax) continue;
+      const std::optional<NodeName> joining =
+          after ? PlacementPlanner(*after, roster_, replace_after_).destination(name, source, *lost)
+                : destination(name, source, *lost);
+      if (!joining) continue;
+      SourceRecord next = source;
+      next.placement.move = Move{.joining = *joining, .leaving = *lost, .is_forced = true};
+      if (!after) after = Directory{.nodes = directory_.nodes, .sources = directory_.sources};
+      after->sources[name] = next;
+      all.sources.merge(change(name, std::move(next)).sources);
+    }
+    return all.sources.empty() ? std::nullopt : std::optional(std::move(all));
   }
 
   std::optional<Patch> mend(const std::string& name, const SourceRecord& source) const {

@@ -51,26 +51,6 @@ TEST(PlacementPlanner, ADrainedNodeGivesUpItsChainsAndItsSeat) {
   EXPECT_TRUE(absl::IsFailedPrecondition(world.run("drain-node", {{"node", "o3"}}).status()));
 }
 
-TEST(PlacementPlanner, AReplicaThatStoppedToLeaveComesBackToOutvoteAStray) {
-  Directory directory =
-      seed_directory({World::peer("o1"), World::peer("o2"), World::peer("o3"), World::peer("o4")},
-                     {{"s01", {}, {"o1", "o2", "o3"}}});
-  directory.sources["s01"].placement.move = Move{"o4", "o3", true};
-  const auto chore_if = [&](const std::set<NodeName>& against_o1) {
-    Roster roster(0s);
-    const auto report = [&](const NodeName& node, ReplicaReport replica) {
-      roster.record(node, {.sequence = 1, .replicas = {{"s01", std::move(replica)}}});
-    };
-    report("o1", {.state = ReplicaState::open, .dissenters = against_o1});
-    report("o2", {.state = ReplicaState::open});
-    report("o3", {.state = ReplicaState::leaving, .position = {9}});
-    report("o4", {.state = ReplicaState::joining});
-    return next_chore(directory, roster, 10min);
-  };
-  EXPECT_FALSE(chore_if({}));
-  EXPECT_FALSE(chore_if({"o2"}).value().sources.at("s01").placement.move);
-}
-
 TEST(PlacementPlanner, SeatsGoOnWorkingAsTheyPassRoundTheNodes) {
   World world({.nodes = 4});
   world.run_for(3s);
@@ -139,21 +119,15 @@ TEST(PlacementPlanner, ADrainThatWaitsForADeadReplicaGivesWayToItsReplacement) {
       [&] { return world.any().directory().is_retired("o4") && settled(world); }, 60s));
 }
 
-TEST(PlacementPlanner, ADeadReplicaIsNotReplacedWhileASecondIsGated) {
+TEST(PlacementPlanner, ADeadReplicaIsReplacedThoughASecondHasRestarted) {
   World world({.sources = {"s01", "s02"}, .office = {.replace_after = 5s}});
   world.run_for(3s);
   world.crash("o4");
   world.restart("o5");
-  world.restart("o3");  // a witness, which so forgets what was shown
+  world.restart("o3");
   world.run_for(20s);
-  EXPECT_THAT(world.replicas("s02"), Contains("o4"));
-
-  world.start("o7");
-  std::map<std::string, std::string> arguments = new_node("o7");
-  arguments.insert({{"old", "o4"}, {"force", "true"}});
-  ASSERT_EQ(world.run("replace-node", arguments).status(), ok());
+  EXPECT_THAT(world.replicas("s02"), Not(Contains("o4")));
   EXPECT_TRUE(world.catches_up("s02"));
-  EXPECT_THAT(world.replicas("s02"), Contains("o7"));
 }
 
 TEST(Directory, ASourceIsEnrolledAndItsKeyRevokedWithoutARestart) {

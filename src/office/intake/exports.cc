@@ -95,7 +95,7 @@ void Exports::sort(const JobPtr& job, bool retired) {
 void Exports::ask_earlier_eras(const JobPtr& job, std::vector<Packet> packets,
                                Callback<OldExport::Reply> then) {
   for (const auto& [node, report] : replicas_of(*job)) {
-    if (report->state == ReplicaState::leaving || report->state == ReplicaState::failed) continue;
+    if (report->state == ReplicaState::failed) continue;
     return ask_replica_(
         node, {job->head().source, job->head().manifest, std::move(packets)},
         [job, then = std::move(then)](const Result<OldExport::Reply>& reply) mutable {

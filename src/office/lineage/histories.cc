@@ -303,7 +303,7 @@ Result<PoolSurvey::Reply> Histories::answer(const PoolSurvey& survey) {
     });
   }
   if (!survey.with_held) return reply;
-  // A replica that has stopped to leave must name the last of what it took.
+  // A replica that takes no more must name the last of what it took.
   if (is_closed_ && !pool_.is_current()) return unavailable("its pool is being written");
   pool_.build_tree();
   std::ranges::copy(pool_.held_names(is_closed_), std::back_inserter(reply.names));

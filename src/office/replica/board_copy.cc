@@ -7,12 +7,14 @@
 namespace weir::office {
 namespace {
 
-constexpr std::string_view kLane = "office-points";
 // Over a minute of ticks, for a replica whose peers are down. The clerk can ask about any other.
 constexpr size_t kStoodMax = 1024;
 constexpr Duration kLookUpAgainAfter = 1s;
 // A snapshot holds its files, even after they have been compacted, mended or have expired.
 constexpr Duration kKeepSnapshotFor = 1s;
+constexpr size_t kKeptMax = 8;
+// Most chains are never read, and a snapshot takes time for each live span.
+constexpr Duration kExpectsReadsFor = 2s;
 
 bool ends_at(const Snapshot& snapshot, const board::Point& point) {
   return snapshot.last().landmark() == Landmark{point.position, point.hash};
@@ -21,35 +23,76 @@ bool ends_at(const Snapshot& snapshot, const board::Point& point) {
 }  // namespace
 
 void BoardCopy::follow(const board::Chain& chain) {
-  point_ = chain.point;
-  wanted_ = {point_.position};
+  chain_ = chain;
+  wanted_ = {chain.point.position};
   std::ranges::copy(chain.asked, std::back_inserter(wanted_));
   if (!stood_.empty()) report();
 }
 
-void BoardCopy::advance(uint64_t clock_acceptances, std::optional<int64_t> through_ns) {
-  clock_acceptances_ = clock_acceptances;
-  if (runtime_.now() - kept_.made_at > kKeepSnapshotFor) kept_ = {};
-  note_tip(through_ns);
-  report();
+void BoardCopy::advance(uint64_t ruling, std::optional<int64_t> through_ns) {
+  drop_stale_snapshots();
+  note_tip(ruling, through_ns);
+  if (!sent_ || sent_->ruling != ruling || sent_->tip() != stood_.back().point ||
+      !hash_at(chain_.point.position) || !chain_.asked.empty()) {
+    report();
+  }
 }
 
-void BoardCopy::note_tip(std::optional<int64_t> through_ns) {
+void BoardCopy::withdraw() {
+  stood_.clear();
+  passed_.clear();
+  kept_.clear();
+  if (std::exchange(sent_, std::nullopt)) changed_();
+}
+
+void BoardCopy::note_tip(uint64_t ruling, std::optional<int64_t> through_ns) {
   const Position position = store_.position();
   // Times may have been set aside, and what follows a break that splits an era has moved.
-  if (std::exchange(stood_under_, ruling()) != stood_under_ ||
-      (!stood_.empty() && position < stood_.back().position)) {
+  if (std::exchange(stood_under_, ruling) != ruling ||
+      (!stood_.empty() && position < stood_.back().point.position)) {
     stood_.clear();
     passed_.clear();
+    kept_.clear();
+    floor_ = {};
   }
-  if (stood_.empty() || position > stood_.back().position) {
-    stood_.push_back({position, store_.hash_at_position(), store_.series_count()});
+  if (stood_.empty() || position > stood_.back().point.position) {
+    stood_.push_back(
+        {{position, store_.hash_at_position(), store_.series_count()}, runtime_.now()});
+    if (runtime_.now() < read_at_ + kExpectsReadsFor) keep(store_.snapshot());
   }
-  stood_.back().through_ns = through_ns;
+  stood_.back().point.through_ns = through_ns;
   while (stood_.size() > kStoodMax ||
-         (stood_.size() > 1 && stood_.front().position < point_.position)) {
+         (stood_.size() > 1 && stood_.front().point.position < chain_.point.position)) {
     stood_.pop_front();
   }
+}
+
+std::optional<uint64_t> BoardCopy::hash_at(Position position) const {
+  if (position == Position{}) return 0;
+  const auto stood = std::ranges::lower_bound(stood_, position, {},
+                                              [](const Stood& one) { return one.point.position; });
+  if (stood != stood_.end() && stood->point.position == position) return stood->point.hash;
+  const auto passed = passed_.find(position);
+  return passed == passed_.end() ? std::nullopt : std::optional(passed->second);
+}
+
+auto BoardCopy::stand() const -> Stand {
+  const board::Point& point = chain_.point;
+  if (stood_.empty() || chain_.ruling != stood_under_ ||
+      chain_.standing == board::Standing::inherited) {
+    return Stand::unknown;
+  }
+  if (stood_.back().point.position < point.position) return Stand::behind;
+  if (point.position <= floor_) return Stand::has_it;
+  const std::optional<uint64_t> hash = hash_at(point.position);
+  if (!hash) return Stand::unknown;
+  return *hash == point.hash ? Stand::has_it : Stand::astray;
+}
+
+Duration BoardCopy::beyond_for(Position position) const {
+  const auto next = std::ranges::upper_bound(stood_, position, {},
+                                             [](const Stood& one) { return one.point.position; });
+  return next == stood_.end() ? 0s : runtime_.now() - next->since;
 }
 
 bool BoardCopy::is_wanted(Position position) const {
@@ -58,9 +101,9 @@ bool BoardCopy::is_wanted(Position position) const {
 
 board::Report BoardCopy::make_report() const {
   board::Report report{
-      .ruling = stood_under_, .is_whole = true, .knew = point_.position, .floor = floor_};
+      .ruling = stood_under_, .is_whole = true, .knew = chain_.point.position, .floor = floor_};
   size_t left = stood_.size();
-  for (const board::Point& point : stood_) {
+  for (const auto& [point, since] : stood_) {
     const bool is_recent = left-- <= board::Report::kRecentPoints;
     if (is_recent || is_wanted(point.position)) report.points.push_back(point);
   }
@@ -79,7 +122,7 @@ bool BoardCopy::is_news(const board::Report& report) const {
     return report.hash_at(position) && !sent_->hash_at(position);
   };
   return std::ranges::any_of(wanted_, is_answered) ||
-         (sent_->knew != point_.position && !sent_->has(point_));
+         (sent_->knew != chain_.point.position && !sent_->has(chain_.point));
 }
 
 void BoardCopy::report() {
@@ -89,8 +132,8 @@ void BoardCopy::report() {
       std::ranges::find_if(wanted_, [&](Position one) { return report.omits(one); });
   if (omitted != wanted_.end()) look_up(*omitted);
   if (!is_news(report)) return;
-  sent_ = report;
-  send_(std::move(report));
+  sent_ = std::move(report);
+  changed_();
 }
 
 // It reads the list of boundaries in one span, which may be in the cold store.
@@ -101,52 +144,75 @@ void BoardCopy::look_up(Position position) {
       kLane, [snapshot = store_.snapshot(), position] { return snapshot->as_of(position); },
       lifetime_.guard([this, position, under = stood_under_,
                        tip = store_.position()](const Result<SnapshotPtr>& found) {
-        const bool has_expired = absl::IsFailedPrecondition(found.status()) && position <= tip;
+        const bool is_there = found.ok() && (*found)->position() == position;
+        // Retention leaves no hash.
+        const bool has_expired = (absl::IsFailedPrecondition(found.status()) && position <= tip) ||
+                                 (is_there && (*found)->last().hash == 0);
         look_up_at_ = runtime_.now() + (found.ok() || has_expired ? 0s : kLookUpAgainAfter);
-        if (under == stood_under_ && has_expired) floor_ = std::max(floor_, position);
-        if (under == stood_under_ && found.ok()) {
-          passed_[position] = (*found)->position() == position ? (*found)->last().hash : 0;
+        if (stood_.empty()) return;
+        if (under == stood_under_ && has_expired) {
+          floor_ = std::max(floor_, position);
+        } else if (under == stood_under_ && found.ok()) {
+          passed_[position] = is_there ? (*found)->last().hash : 0;
         }
         report();
       }));
 }
 
-// Mostly the replica stands at the point, or did so when the last statement came.
-void BoardCopy::read(const board::Chain& chain, Callback<Result<SnapshotPtr>> done) {
-  if (chain.standing == board::Standing::lost) {
-    return done(unavailable("no replica has the rows that {} has shown", chain.name));
+void BoardCopy::keep(SnapshotPtr snapshot) {
+  drop_stale_snapshots();
+  if (kept_.size() >= kKeptMax) kept_.pop_front();
+  kept_.push_back({std::move(snapshot), runtime_.now()});
+}
+
+void BoardCopy::drop_stale_snapshots() {
+  if (const std::vector<HiddenRows>& hidden = store_.retention_control().hidden();
+      hidden != kept_hidden_) {
+    kept_.clear();
+    kept_hidden_ = hidden;
   }
-  if (chain.standing == board::Standing::inherited) {
-    return done(unavailable("{} has yet to hear all its replicas", chain.name));
-  }
-  if (chain.ruling != ruling()) return done(unavailable("{} is under a new ruling", chain.name));
-  const std::vector<HiddenRows>& hidden = store_.retention_control().hidden();
-  if (kept_.snapshot && ends_at(*kept_.snapshot, chain.point) && kept_.hidden == hidden) {
-    return done(kept_.snapshot);
-  }
-  if (store_.position() < chain.point.position) {
-    return done(unavailable("this replica of {} is behind", chain.name));
-  }
-  auto keep =
-      lifetime_.guard([this, hidden, made_at = runtime_.now()](const SnapshotPtr& snapshot) {
-        kept_ = {snapshot, hidden, made_at};
-      });
-  auto check = [keep = std::move(keep), name = chain.name, point = chain.point,
-                done = std::move(done)](const Result<SnapshotPtr>& snapshot) mutable {
+  while (!kept_.empty() && runtime_.now() - kept_.front().made_at > kKeepSnapshotFor)
+    kept_.pop_front();
+}
+
+Status BoardCopy::check(uint64_t ruling, const board::Point& point) const {
+  if (stood_.empty() || ruling != stood_under_)
+    return unavailable("{} is under a new ruling", store_.source());
+  if (store_.position() < point.position)
+    return unavailable("this replica of {} is behind", store_.source());
+  return ok();
+}
+
+// Mostly the replica stands at the point, or did so a moment ago.
+void BoardCopy::read(uint64_t ruling, const board::Point& point,
+                     Callback<Result<SnapshotPtr>> done) {
+  if (const Status checked = check(ruling, point); !checked.ok()) return done(checked);
+  read_at_ = runtime_.now();
+  drop_stale_snapshots();
+  const auto is_it = [&](const Kept& one) { return ends_at(*one.snapshot, point); };
+  const auto kept = std::ranges::find_if(kept_, is_it);
+  const bool is_at_point = store_.position() == point.position;
+  if (kept != kept_.end() && !is_at_point) return done(kept->snapshot);
+  auto remember = lifetime_.guard([this, ruling, is_new = kept == kept_.end(),
+                                   hidden = kept_hidden_](const SnapshotPtr& snapshot) {
+    if (is_new && ruling == stood_under_ && hidden == store_.retention_control().hidden())
+      keep(snapshot);
+  });
+  auto compare = [remember = std::move(remember), source = store_.source(), point,
+                  done = std::move(done)](const Result<SnapshotPtr>& snapshot) mutable {
     if (!snapshot.ok()) return done(unavailable("{}", message_of(snapshot.status())));
     if (!ends_at(**snapshot, point))
-      return done(unavailable("this replica of {} has another history", name));
-    keep(*snapshot);
+      return done(unavailable("this replica of {} has another history", source));
+    remember(*snapshot);
     done(snapshot);
   };
-  SnapshotPtr present = store_.snapshot();
-  if (present->position() == chain.point.position) return check(std::move(present));
+  if (is_at_point) return compare(store_.snapshot());
   runtime_.offload(
       kLane,
-      [present = std::move(present), point = chain.point] {
+      [present = store_.snapshot(), point] {
         return present->rewound(point.position, static_cast<SeriesId>(point.series));
       },
-      std::move(check));
+      std::move(compare));
 }
 
 }  // namespace weir::office

@@ -12,56 +12,80 @@
 
 namespace weir::office {
 
-// The board's `ruling` for a chain with so many lineage breaks, and acceptances of its clocks.
-inline uint64_t board_ruling(size_t breaks, uint64_t acceptances) { return breaks + acceptances; }
-
 // Lives on the loop, and may be destroyed at any time, but not after its store. A read that is
 // under way then still ends.
 class BoardCopy {
  public:
-  using Send = std::function<void(board::Report)>;
+  static constexpr std::string_view kLane = "office-points";
 
-  BoardCopy(Runtime& runtime, const OfficeStore& store, Send send)
-      : runtime_(runtime), store_(store), send_(std::move(send)) {}
+  // How the store stands to the point of the latest board.
+  enum class Stand : uint8_t {
+    unknown,  // it is under another ruling, or has yet to look
+    behind,
+    has_it,  // or it has expired
+    astray,  // it has come past that position by another history
+  };
+
+  // `changed` runs when `last_report` has news for the board.
+  BoardCopy(Runtime& runtime, const OfficeStore& store, std::function<void()> changed)
+      : runtime_(runtime), store_(store), changed_(std::move(changed)) {}
 
   // The chain, on the latest settled board.
   void follow(const board::Chain& chain);
-  // Call it when the store has changed, and every tick. `through_ns` goes with the store's present
-  // position, and is empty while it is withheld.
-  void advance(uint64_t clock_acceptances, std::optional<int64_t> through_ns);
+  // Call it when the store has changed, and every tick. The store has applied `ruling`.
+  // `through_ns` goes with its present position, and is empty while it is withheld.
+  void advance(uint64_t ruling, std::optional<int64_t> through_ns);
+  // In place of `advance`, while the store must count for no point and serve no read.
+  void withdraw();
 
-  // The rows up to exactly the point of `chain`, which is from a board that has passed the barrier.
-  // After `unavailable`, another replica may have them, or this one under a later board.
-  void read(const board::Chain& chain, Callback<Result<SnapshotPtr>> done);
+  // Empty once it is withdrawn.
+  const std::optional<board::Report>& last_report() const { return sent_; }
+  Stand stand() const;
+  const board::Chain& chain() const { return chain_; }
+  // For how long the store has had more than that.
+  Duration beyond_for(Position position) const;
+
+  // Why `read` would fail at once, though the replica may soon catch up.
+  Status check(uint64_t ruling, const board::Point& point) const;
+  // The rows up to exactly `point`. After `unavailable`, another replica may have them, or this one
+  // under a later board.
+  void read(uint64_t ruling, const board::Point& point, Callback<Result<SnapshotPtr>> done);
 
  private:
+  struct Stood {
+    board::Point point;
+    Duration since{};
+  };
   struct Kept {
     SnapshotPtr snapshot;
-    std::vector<HiddenRows> hidden;
     Duration made_at{};
   };
 
-  uint64_t ruling() const { return board_ruling(store_.breaks().size(), clock_acceptances_); }
-  void note_tip(std::optional<int64_t> through_ns);
+  void note_tip(uint64_t ruling, std::optional<int64_t> through_ns);
   bool is_wanted(Position position) const;
+  std::optional<uint64_t> hash_at(Position position) const;
   board::Report make_report() const;
   bool is_news(const board::Report& report) const;
   void report();
   void look_up(Position position);
+  void keep(SnapshotPtr snapshot);
+  void drop_stale_snapshots();
 
   Runtime& runtime_;
   const OfficeStore& store_;
-  Send send_;
-  uint64_t clock_acceptances_ = 0;
-  board::Point point_;              // the board's
-  std::vector<Position> wanted_;    // that, and what the board asks about
-  uint64_t stood_under_ = 0;        // a ruling
-  std::deque<board::Point> stood_;  // from the board's point on, and last the tip
+  std::function<void()> changed_;
+  board::Chain chain_{.standing = board::Standing::inherited};
+  std::vector<Position> wanted_;  // the board's point, and what it asks about
+  uint64_t stood_under_ = 0;      // a ruling
+  std::deque<Stood> stood_;       // from the board's point on, and last the tip
   std::map<Position, uint64_t> passed_;
   Position floor_;
   std::optional<board::Report> sent_;
   Duration look_up_at_ = Duration::min();
-  Kept kept_;  // what the last read got
+  // While the chain is being read: its last tips, which are about to become points.
+  std::deque<Kept> kept_;
+  std::vector<HiddenRows> kept_hidden_;  // what those leave out
+  Duration read_at_ = Duration::min();
   Lifetime lifetime_;
 };
 

@@ -39,11 +39,10 @@ class BoardCopyTest : public testing::Test {
     host.store.start();
     fake::Machine& machine = host.store.machine;
     host.node = board::Node::open(machine.environment(), {"/board"}).value();
-    host.copy =
-        std::make_unique<BoardCopy>(machine, host.store.office(), [&host](board::Report report) {
-          ++host.reports;
-          host.node->report("s01", std::move(report));
-        });
+    host.copy = std::make_unique<BoardCopy>(machine, host.store.office(), [&host] {
+      ++host.reports;
+      host.node->report("s01", host.copy->last_report().value());
+    });
     const board::Seed seed{
         {{"a", {}}, {"b", {}}, {"c", {}}},
         {"a", "b", "c"},
@@ -58,7 +57,7 @@ class BoardCopyTest : public testing::Test {
   }
   static void advance(Host& host) {
     if (host.store.options.retention > 0s) test_store::Node::decide({&host.store}, 1);
-    host.copy->advance(0, std::nullopt);
+    host.copy->advance(host.store.office().breaks().size(), std::nullopt);
   }
   static void tick(Host& host) {
     advance(host);
@@ -86,7 +85,7 @@ class BoardCopyTest : public testing::Test {
   }
   Result<SnapshotPtr> read(Host& host, const board::Chain& chain) {
     return world_.wait<Result<SnapshotPtr>>(
-        [&](const auto& done) { host.copy->read(chain, done); });
+        [&](const auto& done) { host.copy->read(chain.ruling, chain.point, done); });
   }
   void rule(uint64_t ruling) {
     for (Host& host : hosts_) {
@@ -210,7 +209,7 @@ TEST_F(BoardCopyTest, TheFirstPointIsNoLowerThanAnyReplicaStood) {
   b().store.offer(part(plant_.live, 0, 3));
   c().store.offer(part(plant_.live, 0, 5));
   start_all();
-  EXPECT_FALSE(read(a(), shown()).ok());
+  EXPECT_EQ(shown().standing, board::Standing::inherited);
   c().store.offer(plant_.sealed);
   const board::Chain chain = shown();
   EXPECT_EQ(test_store::table_of(read(a(), chain).value()),
@@ -222,7 +221,7 @@ TEST_F(BoardCopyTest, ARulingStopsThePointUntilTwoReplicasHaveItsBreak) {
   plant_.add_seals(2);
   for (Host& host : hosts_) host.store.offer(part(plant_.live, 0, 2));
   const board::Chain before = shown();
-  rule(board_ruling(1, 0));
+  rule(1);
   for (Host* host : {&b(), &c()}) host->store.offer(plant_.live[2]);
   EXPECT_EQ(shown().point, before.point);
 

@@ -7,7 +7,7 @@ namespace {
 
 // What a quiet spell may add to the lag of an earlier read.
 constexpr Duration kQuietMax = 1s;
-// A replica that lacks a time gets one from its peers, with the next read.
+// A replica that lacks a time gets one from the board.
 constexpr Duration kWithheldAlarmAfter = 10s;
 constexpr Duration kRememberEvery = 1s;
 constexpr Duration kRememberSeldomEvery = 4s;  // each time costs two syncs
@@ -34,7 +34,7 @@ int64_t ChainClock::wall_ns() const {
   return clocks_.median_ns(runtime_.wall_ns(), now(), PeerClocks::OfTwo::earlier);
 }
 
-bool ChainClock::follow(const SourceRecord& chain) {
+void ChainClock::follow(const SourceRecord& chain) {
   clocks_.forget_all_but(peers_.replicas());
   std::vector<CompleteThrough::Ruling> rulings;
   for (size_t era = 0; era < chain.breaks.size(); ++era) {
@@ -47,12 +47,20 @@ bool ChainClock::follow(const SourceRecord& chain) {
          record.given_ns,
          {std::max(record.facts.log_time, record.followed->head.log_time), record.facts.wall_ns}});
   }
-  return manifests_.through().follow(std::move(rulings), chain.clocks);
+  manifests_.through().follow(std::move(rulings), chain.clocks);
 }
 
 CompleteThrough::Caveat ChainClock::caveat() const {
   const CompleteThrough& through = manifests_.through();
   return through.caveat(through.ns() ? std::nullopt : store_.last_shown(), wall_ns());
+}
+
+std::optional<int64_t> ChainClock::checked_ns() const {
+  SourceStatus shown{.complete_through_ns = manifests_.complete_through_ns(),
+                     .taken_back_ns = manifests_.through().taken_back_ns()};
+  if (!shown.complete_through_ns) return std::nullopt;
+  caveat().apply_to(shown);
+  return shown.shown_through_ns();
 }
 
 std::optional<int64_t> ChainClock::given_ns() const {
@@ -100,9 +108,7 @@ void ChainClock::heed_peers(bool hears_nothing) {
 
 void ChainClock::report(SourceStatus shown, bool is_open, ChainReport& report) {
   caveat().apply_to(shown);
-  // The status takes the latest of the replicas' times, so each gives only one that it has checked.
-  report.complete_through_ns =
-      manifests_.complete_through_ns() ? shown.shown_through_ns() : std::nullopt;
+  report.complete_through_ns = checked_ns();
   withheld_.reset();
   if (shown.withholds_time()) withheld_ = {*shown.taken_back_ns, shown.doubt, wall_ns()};
   if (!withheld_ || !is_open) time_shown_at_ = now();
@@ -125,8 +131,7 @@ SourceStatus ChainClock::status(ChainState state, Position newest) const {
 }
 
 SourceStatus ChainClock::status_at(SourceStatus earlier, const Boundary& last,
-                                   int64_t through_ns) const {
-  earlier.complete_through_ns = through_ns;
+                                   std::optional<int64_t> through_ns) const {
   if (earlier.state == name_of(ChainState::live)) earlier.state = name_of(ChainState::repairing);
   earlier.plant_wall_ns = manifests_.through().backed_ns(last.wall_ns);
   const Result<Duration> lag = manifests_.lag_of(last, now());

@@ -24,8 +24,7 @@ class ChainClock {
 
   ChainClock(Parts parts, std::string through_path);
 
-  // Whether reads must start over.
-  bool follow(const SourceRecord& record);
+  void follow(const SourceRecord& record);
   void hear_clocks();
   // `hears_nothing` is as in ReplicaReport.
   void heed_peers(bool hears_nothing);
@@ -37,13 +36,16 @@ class ChainClock {
   // By the median of the replicas' clocks.
   int64_t wall_ns() const;
   CompleteThrough::Caveat caveat() const;
+  // The time that it has checked, unless it withholds that.
+  std::optional<int64_t> checked_ns() const;
   // As in ReplicaReport.
   std::optional<int64_t> given_ns() const;
   const std::optional<WithheldTime>& withheld() const { return withheld_; }
   bool has_long_withheld() const { return has_long_withheld_; }
   SourceStatus status(ChainState state, Position newest) const;
   // What `earlier` becomes for a read that ends at `last`.
-  SourceStatus status_at(SourceStatus earlier, const Boundary& last, int64_t through_ns) const;
+  SourceStatus status_at(SourceStatus earlier, const Boundary& last,
+                         std::optional<int64_t> through_ns) const;
 
  private:
   Duration now() const { return runtime_.now(); }

@@ -21,12 +21,6 @@ const ReplicaReport* CopyWatch::report_of(const NodeName& name) const {
   return is_mute ? nullptr : report;
 }
 
-// Whether that peer has stopped, for this replica to take its place.
-bool CopyWatch::succeeds(const NodeName& name) const {
-  const std::optional<Move>& move = record_.placement.move;
-  return move && move->stopped && move->joining == peers_.self && move->leaving == name;
-}
-
 bool CopyWatch::is_old_copy(const NodeName& name) const {
   return std::ranges::count(old_copies_, name) > 0;
 }
@@ -42,7 +36,7 @@ void CopyWatch::start_over() {
 }
 
 void CopyWatch::tick(const Facts& facts) {
-  if (!std::exchange(now_, facts.now) || !facts.has_passed_gate) gated_at_ = facts.now;
+  if (!std::exchange(now_, facts.now) || !facts.has_caught_up) gated_at_ = facts.now;
   const std::vector<NodeName> holders = peers_.holders();
   const auto is_holder = [&](const NodeName& name) {
     return std::ranges::count(holders, name) > 0;
@@ -50,8 +44,7 @@ void CopyWatch::tick(const Facts& facts) {
   std::erase_if(old_copies_, is_holder);
   // What was known of a node as a holder says nothing of its old copy, nor the other way round.
   std::erase_if(known_, [&](const auto& known) {
-    return known.second.placement_version != 0 ? !is_holder(known.first)
-                                               : !is_old_copy(known.first);
+    return known.second.is_holder ? !is_holder(known.first) : !is_old_copy(known.first);
   });
   for (auto& [name, peer] : known_) {
     if (!copier_.has_passed(name, peer.audit)) continue;
@@ -60,9 +53,7 @@ void CopyWatch::tick(const Facts& facts) {
   }
   for (const NodeName& name : holders) {
     Peer& peer = known_[name];
-    const uint64_t version = record_.placement.version;
-    if (std::exchange(peer.placement_version, version) != version && succeeds(name))
-      doubt(name, peer);
+    peer.is_holder = true;
     const ReplicaReport* report = report_of(name);
     report != nullptr ? note_report(name, peer, *report, facts) : note_silence(name, peer, facts);
   }
@@ -70,7 +61,7 @@ void CopyWatch::tick(const Facts& facts) {
     if (!known_.contains(name)) known_[name] = {.is_heard = true, .audit = ++audits_};
   }
   for (auto& [name, peer] : known_) {
-    if (!peer.is_lacked() || (!peer.is_heard && !facts.has_passed_gate)) peer.lacked_since.reset();
+    if (!peer.is_lacked() || (!peer.is_heard && !facts.has_caught_up)) peer.lacked_since.reset();
     if (peer.is_lacked() && !peer.lacked_since) peer.lacked_since = facts.now;
   }
 }
@@ -88,7 +79,7 @@ void CopyWatch::note_silence(const NodeName& name, Peer& peer, const Facts& fact
   peer.audit = 0;
   const bool is_whole = facts.state == ChainState::live || record_.awaited ||
                         (record_.retirement && record_.retirement->newest == store_.position());
-  // A peer may answer the gate before its first report has come.
+  // It may have the board's point before a peer's first report has come.
   peer.is_excused |= is_whole && (facts.now - gated_at_ >= Roster::kDownAfter ||
                                   peers_.of(name).silent_for >= 2 * Roster::kDownAfter);
   peer.is_ahead = false;
@@ -106,8 +97,6 @@ void CopyWatch::note_report(const NodeName& name, Peer& peer, const ReplicaRepor
   if (!std::exchange(peer.is_heard, true) && may_be_last && report.keeps_unshown())
     doubt(name, peer);
   peer.is_excused = peer.is_ahead = false;
-  if (succeeds(name) && (report.placement_version != peer.placement_version || !report.at_rest))
-    return doubt(name, peer);
   if (may_be_last && absl::IsResourceExhausted(copier_.failure_with(name))) peer.has_all = false;
   if (facts.pulls_from(name) && !repair_.was_level_with(name)) return;
   if (!report.keeps_unshown()) peer.has_all = true;
@@ -176,8 +165,7 @@ std::optional<Alarm> CopyWatch::alarm_about(const NodeName& name, const Peer& pe
 void CopyWatch::add_to(ReplicaReport& report, std::vector<Alarm>& alarms) const {
   report.lacks_copies = lacks_copies();
   for (const auto& [name, peer] : known_) {
-    const bool is_current = !succeeds(name) || peer.placement_version == record_.placement.version;
-    if (peer.has_all && is_current && (record_.placement.move || is_old_copy(name)))
+    if (peer.has_all && (record_.placement.move || is_old_copy(name)))
       report.copied_from.insert(name);
     if (std::optional<Alarm> alarm = alarm_about(name, peer)) {
       alarms.push_back(*std::move(alarm));

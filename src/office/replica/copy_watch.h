@@ -27,7 +27,7 @@ class CopyWatch {
   struct Facts {
     Duration now{};
     ChainState state{};
-    bool has_passed_gate = false;
+    bool has_caught_up = false;
     // Whether the store pulls from that peer at all.
     std::function<bool(const NodeName&)> pulls_from;
   };
@@ -61,14 +61,13 @@ class CopyWatch {
     uint64_t audit = 0;         // under way, or 0
     Holdings audited;           // when the last audit began
     Duration audited_at{};
-    uint64_t placement_version = 0;
+    bool is_holder = false;  // or else it has an old copy
     std::optional<Duration> lacked_since;
 
     bool is_lacked() const { return (!has_all || is_ahead) && !is_excused; }
   };
 
   const ReplicaReport* report_of(const NodeName& name) const;
-  bool succeeds(const NodeName& name) const;
   bool is_old_copy(const NodeName& name) const;
   void doubt(const NodeName& name, Peer& peer);
   void note_silence(const NodeName& name, Peer& peer, const Facts& facts);

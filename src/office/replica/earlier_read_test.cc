@@ -27,33 +27,13 @@ class EarlierRead : public testing::Test {
       if (node != one && node != other) world.network.isolate(node);
     }
   }
-  // o3 agrees with o1 on all that the plant has written, and its answer is lost.
-  void lose_a_confirmation() {
-    world.plant().idle = true;
-    world.run_for(3s);
-    ASSERT_TRUE(world.read_on("o3").ok());
-    hear_only("o2", "o3");
-    world.plant().idle = false;
-    world.link().loss = 1;
-    world.run_for(1s);
-    world.plant().stop();
-    for (const char* node : {"o1", "o3"}) world.give_history_to(node);
-    world.network.faults.cut.clear();
-    world.begin_read("o1", "s01", [](const auto&) {});
-    ASSERT_TRUE(world.scheduler.run_until(
-        [&] { return world.office("o3").replica("s01")->report().agreed == position_on("o1"); },
-        1s));
-    world.machine("o1").leave_network();
-    world.run_for(50ms);
-    world.machine("o1").join_network();
-  }
 
   World world;
 };
 
-class EarlierReadWithoutWitnesses : public EarlierRead {
+class EarlierReadOfThreeNodes : public EarlierRead {
  protected:
-  EarlierReadWithoutWitnesses() : EarlierRead(3) {}
+  EarlierReadOfThreeNodes() : EarlierRead(3) {}
 };
 
 TEST_F(EarlierRead, ADeathWhileTheThirdCopyIsBehindStopsNoRead) {
@@ -77,37 +57,17 @@ TEST_F(EarlierRead, ADeathWhileTheThirdCopyIsBehindStopsNoRead) {
   EXPECT_TRUE(world.catches_up());
 }
 
-TEST_F(EarlierRead, SoDoesAPeerThatWaitsAtItsGate) {
+TEST_F(EarlierRead, SoDoesAPeerThatHasRestartedOnAFullDisk) {
   world.machine("o1").disk.faults.capacity_bytes = 1;
   world.run_for(1s);
   world.restart("o1");
   world.run_for(5s);
-  ASSERT_EQ(world.open_replicas(), 2);
   EXPECT_TRUE(world.read().ok());
   world.run_for(20s);
   EXPECT_THAT(world.alarm_codes(), testing::Not(testing::Contains("chain_unreadable")));
 }
 
-// o3 cannot know whether o1 got its answer, and o1 not whether o3 got its question.
-TEST_F(EarlierReadWithoutWitnesses, ThePledgeCoversAConfirmationThatWasLost) {
-  lose_a_confirmation();
-  hear_only("o2", "o3");
-  const PinnedSource shown = world.read_on("o3").value();
-  ASSERT_EQ(shown.snapshot->position(), position_on("o1"));
-  hear_only("o1", "o2");
-  EXPECT_GE(through_ns(world.read_on("o1").value()), through_ns(shown));
-}
-
-TEST_F(EarlierReadWithoutWitnesses, TheStatusCountsNoConfirmationThatWasLost) {
-  lose_a_confirmation();
-  world.network.faults.cut = {{"o1", "o3"}, {"o3", "o1"}};
-  world.network.faults.cut.insert({"o2", "o3"});  // so that o3 finishes no read of its own
-  world.run_for(2s);
-  const Position applied = world.office("o2").overview().chains.at(0).applied;
-  EXPECT_LE(applied, world.read_on("o1").value().snapshot->position());
-}
-
-TEST_F(EarlierReadWithoutWitnesses, NorDoesItPassOverAStuckReplicaWhoseReportIsLate) {
+TEST_F(EarlierReadOfThreeNodes, TheStatusShowsNoMoreThanAReadThoughAReportIsLate) {
   for (const Duration late_by : {1500ms, 5000ms}) {
     world.network.faults.cut = {{"o2", "o3"}};
     world.run_for(late_by);
@@ -119,7 +79,7 @@ TEST_F(EarlierReadWithoutWitnesses, NorDoesItPassOverAStuckReplicaWhoseReportIsL
   }
 }
 
-TEST_F(EarlierReadWithoutWitnesses, NorAtANodeThatIsCutOffFromBoth) {
+TEST_F(EarlierReadOfThreeNodes, NorAtANodeThatIsCutOffFromBoth) {
   world.run_for(2s);
   world.network.isolate("o3");
   for (int second = 0; second < 10; ++second) {
@@ -129,7 +89,6 @@ TEST_F(EarlierReadWithoutWitnesses, NorAtANodeThatIsCutOffFromBoth) {
   }
 }
 
-// At any moment between two trial reads.
 TEST(EarlierReadsStatus, ItAllowsForOneThatGotStuckUnheard) {
   for (Duration wait = 0s; wait < 1200ms; wait += 100ms) {
     World world({.nodes = 3});
@@ -144,18 +103,6 @@ TEST(EarlierReadsStatus, ItAllowsForOneThatGotStuckUnheard) {
     world.network.isolate("o3");
     EXPECT_LE(applied, world.read_on("o1").value().snapshot->position()) << format_duration(wait);
   }
-}
-
-// The witnesses let o1 open without that point, which is then on o3's disk alone.
-TEST_F(EarlierRead, AConfirmationThatNoWitnessHasNotedIsNotShown) {
-  const fake::Disk::Image old = world.machine("o1").disk.image();
-  lose_a_confirmation();
-  hear_only("o1", "o2");
-  world.restart_from("o1", old);
-  ASSERT_TRUE(world.eventually([&] { return world.read_on("o1").ok(); }));
-  ASSERT_LT(position_on("o1"), position_on("o3"));
-  hear_only("o2", "o3");
-  EXPECT_LE(world.read_on("o3").value().snapshot->position(), position_on("o1"));
 }
 
 void expect_no_fast_time_without_o1(World& world) {
@@ -181,7 +128,7 @@ TEST_F(EarlierRead, ATimeThatWrongClocksGaveIsNotKept) {
   expect_no_fast_time_without_o1(world);
 }
 
-TEST_F(EarlierRead, NorIsItKeptInAPledge) {
+TEST_F(EarlierRead, NorIsItKeptWhereThePointHasStoodStill) {
   const auto step_all = [&](Duration step) {
     for (const NodeName& name : world.up()) world.machine(name).wall_origin_ns += step.count();
     world.plant().machine().wall_origin_ns += step.count();
@@ -204,32 +151,11 @@ TEST_F(EarlierRead, AQuietSpellBeforeThePointIsNoLag) {
   EXPECT_LT(world.read_on("o3").value().status.lag_s.value_or(0), 15);
 }
 
-TEST_F(EarlierRead, TheStatusShowsItsLagThoughTwoReplicasAreCurrent) {
-  world.network.faults.cut = {{"o1", "o3"}, {"o3", "o1"}};
+TEST_F(EarlierRead, TheStatusShowsItsLag) {
+  world.crash("o1");
   world.run_for(20s);
   EXPECT_EQ(world.chain().report.state, ChainState::repairing);
   EXPECT_GE(world.chain().report.lag, 19s);
-}
-
-TEST(EarlierReadsPledge, AnOverrideLiftsIt) {
-  World world{{}};
-  // Or o2 could catch up from the files that have landed on it.
-  world.link().divert = [&world](const SharedBytes& file) { world.deliver(file, "o3"); };
-  world.run_for(2s);
-  world.machine("o2").disk.faults.capacity_bytes = 1;
-  world.run_for(3s);
-  ASSERT_TRUE(world.read_on("o1").ok());
-  world.crash("o1");
-  ASSERT_GT(world.read_on("o3").value().snapshot->position(),
-            world.office("o2").peek("s01")->position());
-  world.link().loss = 1;
-  world.restart_from("o3", {});
-  world.machine("o2").disk.faults.capacity_bytes = kRoom;
-  world.run_for(8s);
-  ASSERT_FALSE(world.read().ok());
-  world.forget_reads();
-  ASSERT_EQ(world.office("o3").replica("s01")->force_gate(), ok());
-  EXPECT_TRUE(world.eventually([&] { return world.read().ok(); }));
 }
 
 class StormOfStuckReplicas : public testing::TestWithParam<uint64_t> {
@@ -312,7 +238,7 @@ TEST_P(StormOfStuckReplicas, NeitherRowsNorTheirTimeGoBack) {
     world.network.faults = {};
     world.machine(full).disk.faults.capacity_bytes = kRoom;
   }
-  world.run_for(QuorumRead::kReadTimeout);
+  world.run_for(World::kReadTimeout);
   EXPECT_GT(earlier_reads, 0);
 }
 

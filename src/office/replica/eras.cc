@@ -18,7 +18,7 @@ Eras::Eras(Parts parts, const std::function<void()>& changed)
     : store_(parts.store),
       record_(parts.record),
       peers_(parts.peers),
-      dissent_(parts.dissent),
+      strays_(parts.strays),
       histories_(parts.histories),
       changed_(changed),
       old_ends_(parts.runtime, store_, record_, changed) {}
@@ -34,7 +34,7 @@ Eras::Phase Eras::phase() const {
 }
 
 bool Eras::can_be_read() const {
-  return !is_between_lineages() && old_ends_.are_right() && !old_ends_are_disputed();
+  return has_ruled_breaks() && old_ends_.are_right() && !old_ends_are_disputed();
 }
 
 bool Eras::heed_fork() {
@@ -42,7 +42,7 @@ bool Eras::heed_fork() {
   return std::exchange(forked_, is_forked) != is_forked;
 }
 
-// Also while a further break is pending, since that one waits for open gates.
+// Also while a further break is pending, since that one waits for open replicas.
 void Eras::check_old_ends() {
   if (has_ruled_breaks()) old_ends_.look();
 }
@@ -89,7 +89,7 @@ std::optional<size_t> Eras::wrong_era() const {
            report->old_ends.size() > era;
   };
   const bool is_wrong = era < record_.breaks.size() && record_.breaks[era].facts.old_hash != 0 &&
-                        std::ranges::any_of(dissent_.dissenters(), has_it_right);
+                        std::ranges::any_of(strays_.dissenters(), has_it_right);
   return is_wrong ? std::optional(era) : std::nullopt;
 }
 

@@ -3,7 +3,7 @@
 
 #include "office/lineage/histories.h"
 #include "office/lineage/old_ends.h"
-#include "office/replica/dissent.h"
+#include "office/replica/stray_watch.h"
 
 namespace weir::office {
 
@@ -25,7 +25,7 @@ class Eras {
     OfficeStore& store;
     const SourceRecord& record;
     const PeerProgress& peers;
-    const Dissent& dissent;
+    const StrayWatch& strays;
     Histories& histories;
   };
 
@@ -42,6 +42,7 @@ class Eras {
   // Whether it waits for a ruling on a fork, or for the break that one has asked for.
   bool is_stopped() const;
   bool is_between_lineages() const { return phase() >= Phase::choosing; }
+  // Whether it has made each break, and the eras before them are the right ones.
   bool can_be_read() const;
   const OldEnds& old_ends() const { return old_ends_; }
   bool old_ends_are_disputed() const;
@@ -56,7 +57,7 @@ class Eras {
   OfficeStore& store_;
   const SourceRecord& record_;
   const PeerProgress& peers_;
-  const Dissent& dissent_;
+  const StrayWatch& strays_;
   Histories& histories_;
   std::function<void()> changed_;
   OldEnds old_ends_;

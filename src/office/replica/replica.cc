@@ -44,6 +44,7 @@ Result<Replica::Disk> Replica::load(Environment environment, const std::string& 
   WEIR_ASSIGN(disk.store, OfficeStore::open(environment, store_options));
   WEIR_ASSIGN(disk.pool, Histories::load(environment.fs, *disk.store));
   disk.window = Window::load(environment.fs, folder);
+  disk.tail = Tail::load(environment.fs, folder);
   return disk;
 }
 
@@ -58,9 +59,10 @@ Replica::Replica(Node node, Calls& transfers, Disk disk, const ChainOptions& opt
       seal_files_(*store_, std::bind_front(&Window::keep, &window_)),
       repair_(node.environment.runtime, node.exchange, *store_),
       third_copy_(peers_),
-      gate_(node.environment.runtime, node.calls, *store_),
-      quorum_read_(node.environment.runtime, node.calls, node.attester, *this, *store_),
-      dissent_(peers_, quorum_read_, repair_),
+      copy_(node.environment.runtime, *store_, [this] { report_to_board(); }),
+      tail_(node.environment.runtime, transfers, *store_, std::move(disk.tail),
+            [this] { report_to_board(); }),
+      strays_(*store_, copy_, peers_, repair_),
       lone_damage_(*store_, peers_),
       manifests_(options.transit, std::move(disk.memory.hearing), disk.through),
       clock_({node.environment, *store_, peers_, manifests_}, through_path(folder_)),
@@ -69,7 +71,7 @@ Replica::Replica(Node node, Calls& transfers, Disk disk, const ChainOptions& opt
           std::move(disk.pool)),
       forks_(histories_.forks()),
       copies_({record_, peers_, *store_, repair_, histories_.copier()}),
-      eras_({node.environment.runtime, *store_, record_, peers_, dissent_, histories_},
+      eras_({node.environment.runtime, *store_, record_, peers_, strays_, histories_},
             [this] {
               update_inlet();
               store_changed();
@@ -81,7 +83,8 @@ Replica::Replica(Node node, Calls& transfers, Disk disk, const ChainOptions& opt
       old_import_(node.environment, *store_, folder_ + "/spool/import", options.spool_bytes_max),
       diagnosis_(options.silence, now(), disk.memory.halt),
       memory_(node.environment, memory_path(folder_)),
-      gated_since_(now()) {
+      behind_since_(now()),
+      read_timer_(node.environment.runtime) {
   store_->on_change([this] { store_changed(); });
   store_->start();
   // The heads stand by the rulings, and the first `adopt` by having had no placement.
@@ -92,36 +95,19 @@ Replica::Replica(Node node, Calls& transfers, Disk disk, const ChainOptions& opt
   store_changed();
 }
 
-Replica::~Replica() { node_.exchange.detach(store_->source()); }
+Replica::~Replica() {
+  node_.exchange.detach(store_->source());
+  copy_.withdraw();
+  for (Read& read : reads_) {
+    node_.environment.runtime.post(
+        [done = std::move(read.done)]() mutable { done(unavailable("the replica has closed")); });
+  }
+}
 
 ReplicaState Replica::state() const {
-  const Placement& placement = record_.placement;
-  if (dissent_.is_outvoted() || eras_.wrong_era()) return ReplicaState::diverged;
-  if (!placement.is_replica(self())) return ReplicaState::joining;
-  if (placement.move && placement.move->stopped && placement.move->leaving == self()) {
-    return ReplicaState::leaving;
-  }
-  return gate_.is_open() ? ReplicaState::open : ReplicaState::gated;
-}
-
-// The replicas that it is to join, or has.
-std::vector<NodeName> Replica::gate_peers() const {
-  std::vector<NodeName> nodes = peers();
-  if (!record_.placement.is_replica(self())) std::erase(nodes, record_.placement.move->leaving);
-  return nodes;
-}
-
-bool Replica::is_joining_by_the_gate() const {
-  return record_.placement.joins_by_the_gate() && record_.placement.move->joining == self();
-}
-
-// What the peers told a joining replica holds for the end of that move, and for no other.
-bool Replica::keeps_gate_under(const Placement& next) const {
-  const Placement& placement = record_.placement;
-  if (!is_joining_by_the_gate()) return false;
-  return next.version == placement.version ||
-         (next.version == placement.version + 1 &&
-          next.replicas == after_move(placement, *placement.move).replicas);
+  if (strays_.is_astray() || eras_.wrong_era()) return ReplicaState::diverged;
+  if (!record_.placement.is_replica(self())) return ReplicaState::joining;
+  return has_caught_up_ ? ReplicaState::open : ReplicaState::gated;
 }
 
 void Replica::hear(PeerProgress::Message peers) {
@@ -132,12 +118,6 @@ void Replica::hear(PeerProgress::Message peers) {
 
 void Replica::adopt(SourceRecord record, PeerProgress::Message holders) {
   peers_.hear(std::move(holders));
-  // A replica that was alone has made every change itself, unless its disk is old.
-  const bool outgrown = peers().empty() && record.placement.version > record_.placement.version + 1;
-  if ((!record_.placement.is_replica(self()) && !keeps_gate_under(record.placement)) || outgrown) {
-    close_gate();
-    gated_since_ = now();
-  }
   // What was heard before a ruling may be of the history that it set aside.
   // But a lost plant's last head would pass for news if a cache told it again after one of its
   // gaps.
@@ -147,35 +127,29 @@ void Replica::adopt(SourceRecord record, PeerProgress::Message holders) {
   if (record.rulings != record_.rulings && !record_.placement.replicas.empty() && !stays_silent) {
     manifests_.start_over(false);
   }
-  if (record.breaks.size() != record_.breaks.size()) quorum_read_.start_over();
   record_ = std::move(record);
-  if (clock_.follow(record_)) quorum_read_.start_over();
+  clock_.follow(record_);
   histories_.heed_rulings();
-  // Detaching ends a pull, which a stopped replica must not go on with.
-  if (state() == ReplicaState::leaving) node_.exchange.detach(store_->source());
   node_.exchange.attach(*store_, peers_.holders());
   heed_peers();
   eras_.make_next_break();
+  advance_copy();
 }
 
-void Replica::close_gate() {
-  gate_.close();
-  quorum_read_.start_over();
+void Replica::hear_directory(uint64_t version) {
+  directory_version_ = version;
+  serve_reads();
 }
 
 void Replica::doubt_disk() {
   manifests_.start_over(true);  // its clock may have stood still
-  close_gate();
-  gated_since_ = now();
+  has_caught_up_ = false;
   copies_.start_over();
-  for (const NodeName& peer : peers()) quorum_read_.forget_run_of(peer);
-  quorum_read_.advance();
 }
 
 Inlet::Mode Replica::inlet_mode() const {
   const Eras::Phase phase = eras_.phase();
-  if (record_.awaited || phase >= Eras::Phase::ending || eras_.wrong_era() ||
-      state() == ReplicaState::leaving) {
+  if (record_.awaited || phase >= Eras::Phase::ending || eras_.wrong_era()) {
     return Inlet::Mode::closed;
   }
   return phase == Eras::Phase::following ? Inlet::Mode::open : Inlet::Mode::pool_only;
@@ -190,10 +164,11 @@ Boundary Replica::newest_shown() const {
 
 void Replica::store_changed() {
   if (store_->position() < position_) {
-    close_gate();
+    has_caught_up_ = false;
+    shown_ = {};
     manifests_.retract();
   }
-  position_ = store_->position();
+  if (std::exchange(position_, store_->position()) != position_) behind_since_ = now();
   trail_.stand_at(position_, now());
   manifests_.through().stand_at(position_, store_->complete_through().era);
   // Across a gap, or to an empty store, a rival passes for the chain's own.
@@ -203,21 +178,22 @@ void Replica::store_changed() {
   }
   if (!eras_.is_between_lineages()) manifests_.applied(newest_shown(), clock_.wall_ns());
   eras_.check_old_ends();
-  if (eras_.old_ends().are_right()) gate_.advance();
-  vouch(gate_.take_through_ns(record_.placement.version, eras_.is_forked()));
-  quorum_read_.advance();
+  advance_copy();
 }
 
 bool Replica::may_rest(const ReplicaReport& report) const {
   return is_at_ease(report) && peers_.are_at_ease() && peers_.furthest_open() <= position() &&
          !record_.placement.move && !record_.pending_break && !record_.due_admission &&
-         read_failure().empty();
+         tail_.is_empty() && read_failure().empty();
 }
 
 bool Replica::rest() {
   has_rested_ = true;
-  quorum_read_.advance();
-  if (!read_failure().empty() || !gate_.is_open() || eras_.is_forked()) return false;
+  advance_copy();
+  if (!has_caught_up_ || eras_.is_forked() || copy_.stand() == BoardCopy::Stand::astray ||
+      copy_.beyond_for(copy_.chain().point.position) >= kAwaitedPatience) {
+    return false;
+  }
   if (told_lag_.is_known()) {
     const Result<Duration> lag = manifests_.lag(now());
     if (!lag.ok() || told_lag_.misleads(*lag, now())) return false;
@@ -227,16 +203,13 @@ bool Replica::rest() {
 }
 
 void Replica::tick(bool may_open, bool node_is_busy) {
-  if (may_open && (record_.placement.is_replica(self()) || is_joining_by_the_gate())) {
-    gate_.probe(chain(), gate_peers());
-    if (record_.placement.is_replica(self()) &&
-        record_.placement.replicas.size() == kReplicasPerChain) {
-      gate_.ask_witnesses(chain(), node_.attester.members(), self());
-    }
-  }
+  may_open_ = may_open;
   trail_.hear_peers_at(peers_.furthest_open(), now());
   store_changed();
-  dissent_.tick(now());
+  if (copy_.stand() != BoardCopy::Stand::behind) behind_since_ = now();
+  note_held_point();
+  tend_tail();
+  strays_.tick(now());
   lone_damage_.tick(now(), eras_.is_forked());
   heed_retention();
   tend_pool();
@@ -254,6 +227,7 @@ void Replica::tick(bool may_open, bool node_is_busy) {
   sealed_at_tick_ = store_->sealed().position;
   if (now() - remembered_at_ >= (has_rested_ ? kRememberAtEaseEvery : kRememberEvery)) remember();
   clock_.remember(std::exchange(has_rested_, false));
+  advance_copy();
 }
 
 void Replica::tend_files(const Supply& supply, bool node_is_busy) {
@@ -264,7 +238,8 @@ void Replica::tend_files(const Supply& supply, bool node_is_busy) {
   if (newest)
     seal_files_.limit_compaction_delay(kCompactionHeldCatchUpsMax * newest->budget.catch_up);
   // A peer that is behind should get the plant's own files, and the disk has better things to do.
-  seal_files_.hold_compaction(node_is_busy || is_catching_up() || third_copy_.exists());
+  // A tail, too, begins with the file that has the point.
+  seal_files_.hold_compaction(node_is_busy || is_catching_up() || third_copy_.exists() || held_at_);
 }
 
 void Replica::tend_pool() {
@@ -276,11 +251,13 @@ void Replica::tend_pool() {
                   is_open() ? std::optional(newest) : std::nullopt, has_rested_);
 }
 
-bool Replica::has_handed_over() const {
-  if (state() != ReplicaState::leaving) return false;
-  const ReplicaReport* successor = peers_.report_of(record_.placement.move->joining);
-  return successor != nullptr && successor->placement_version == record_.placement.version &&
-         successor->position >= position() && successor->has_unshown_of(self(), report());
+// What has only just come to a live chain is on its way to the peers too.
+bool Replica::may_have_last_copies() const {
+  const auto is_as_far = [this](const NodeName& peer) {
+    return peers_.is_open(peer) && (chain_report_.state == ChainState::live ||
+                                    peers_.report_of(peer)->position >= position());
+  };
+  return report().keeps_unshown() || std::ranges::none_of(peers(), is_as_far);
 }
 
 void Replica::remember() {
@@ -300,15 +277,14 @@ bool Replica::is_catching_up() const {
 const ReplicaReport* Replica::source_of_repairs(const NodeName& peer) const {
   const ReplicaReport* report = peers_.report_of(peer);
   const bool is_unfit = report == nullptr || report->state == ReplicaState::diverged ||
-                        report->state == ReplicaState::failed ||
-                        quorum_read_.dissenters().contains(peer);
+                        report->state == ReplicaState::failed;
   return is_unfit ? nullptr : report;
 }
 
 void Replica::note_copies() {
-  copies_.tick({now(), chain_report_.state, gate_.is_open(),
+  copies_.tick({now(), chain_report_.state, has_caught_up_,
                 [this](const NodeName& peer) { return source_of_repairs(peer) != nullptr; }});
-  if (gate_.is_open() && !copies_.is_copying() && !histories_.lacks_pools())
+  if (has_caught_up_ && !copies_.is_copying() && !histories_.lacks_pools())
     forks_.trust_own_order();
 }
 
@@ -316,7 +292,6 @@ void Replica::mend() {
   // A ruling waits for the replicas to be level.
   const bool stopped = eras_.is_forked() || record_.pending_break;
   node_.exchange.give_way(store_->source(), third_copy_.gives_way() && !stopped);
-  if (state() == ReplicaState::leaving) return;
   std::map<NodeName, PeerRepair::Peer> holdings;
   for (const NodeName& peer : peers_.holders()) {
     const ReplicaReport* report = source_of_repairs(peer);
@@ -326,7 +301,9 @@ void Replica::mend() {
     // Held spans may be of two histories and never fit, and a ruling waits for pulls to end.
     if (stopped) holdings[peer].holdings.held.clear();
   }
-  const Duration while_filling = quorum_read_.is_awaited() ? kAwaitedPatience : kCatchUpPatience;
+  // The board's point waits for the second replica, and not for the third.
+  const bool is_awaited = position() >= copy_.chain().point.position;
+  const Duration while_filling = is_awaited ? kAwaitedPatience : kCatchUpPatience;
   repair_.tick(holdings, is_being_filled() && is_open() ? while_filling : kLivePatience);
 }
 
@@ -396,13 +373,13 @@ void Replica::heed_peers() {
 }
 
 std::vector<std::string> Replica::wrong_folders() const {
-  // One that is only joining has shown nothing, and no read would ever find it out.
+  // One that is only joining has shown nothing, and need not wait for the point to tell.
   if (forks_.is_astray() && !record_.placement.is_replica(self())) return {folder_};
   if (const std::optional<size_t> era = eras_.wrong_era()) {
     return eras_.has_peer_with(*era) ? store_->folders_made_from(*era) : std::vector<std::string>();
   }
   // Peers that agree on the newest era may both be wrong about an earlier one.
-  if (dissent_.is_outvoted_for_good(now()) && !eras_.old_ends_are_disputed()) return {folder_};
+  if (strays_.is_astray_for_good(now()) && !eras_.old_ends_are_disputed()) return {folder_};
   return {};
 }
 
@@ -445,57 +422,6 @@ std::optional<Successor> Replica::successor() const {
   next = successor_of_gap(*store_, *newest);
   next->facts.new_after = histories_.drain().sparing_the_pool(next->facts.new_after, true);
   return next;
-}
-
-// A newer placement is on its way here with the next reports, and the sender asks again.
-Status Replica::check(const NodeName& from, const ChainRef& chain) const {
-  const Placement& placement = record_.placement;
-  if (chain.placement_version == placement.version && placement.is_replica(from) &&
-      placement.is_replica(self())) {
-    return ok();
-  }
-  return unavailable("{} has placement {} of {}, not {}", self(), placement.version, chain.source,
-                     chain.placement_version);
-}
-
-Result<Probe::Reply> Replica::answer(const NodeName& from, const Probe& probe) {
-  const Placement& placement = record_.placement;
-  const bool joins = placement.joins_by_the_gate() && placement.move->joining == from;
-  WEIR_TRY(check(joins ? self() : from, probe.chain));
-  quorum_read_.forget_run_of(from);
-  if (probe.is_overridden) quorum_read_.start_over();
-  Probe::Reply reply = Gate::answer_for(*store_);
-  reply.expired = retention().hidden();
-  reply.complete_through_ns = manifests_.complete_through_ns();
-  if (const std::optional<ReadPoint>& pledged = quorum_read_.pledged()) {
-    reply.position = pledged->position;
-    reply.complete_through_ns = std::max(reply.complete_through_ns, pledged->complete_through_ns);
-  }
-  if (is_open() && gate_.opened_at()) quorum_read_.tell_gate(*gate_.opened_at(), reply);
-  if (!record_.breaks.empty() && reply.served <= record_.breaks.back().ended_at) reply.served = {};
-  return reply;
-}
-
-void Replica::answer(const NodeName& from, const Confirm& confirm,
-                     Calls::Respond<Confirm> respond) {
-  if (const Status checked = check(from, confirm.chain); !checked.ok()) return respond(checked);
-  if (eras_.phase() == Eras::Phase::breaking && !record_.pending_break && is_open())
-    return respond(quorum_read_.answer_before_break(confirm));
-  if (is_frozen()) return respond(unavailable("{} is starting a new lineage", store_->source()));
-  if (!retention().may_answer()) return respond(unavailable("its retention is not settled"));
-  quorum_read_.answer(from, confirm, std::move(respond));
-}
-
-void Replica::answer(const ReadForWitness& request, Calls::Respond<ReadForWitness> respond) {
-  if (const Status checked = check(self(), request.chain); !checked.ok()) return respond(checked);
-  quorum_read_.read_for_witness(std::move(respond));
-}
-
-Status Replica::force_gate() {
-  if (state() != ReplicaState::gated) return refused("{} is not waiting at its gate", self());
-  gate_.probe(chain(), peers());
-  gate_.force();
-  return ok();
 }
 
 }  // namespace weir::office

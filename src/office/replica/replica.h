@@ -2,9 +2,9 @@
 // each applies what reaches it, and takes what it missed from the others.
 #pragma once
 
+#include "base/timer.h"
 #include "board/node.h"
 #include "office/cluster/directory.h"
-#include "office/cluster/directory_copy.h"
 #include "office/cluster/options.h"
 #include "office/cluster/requests.h"
 #include "office/intake/deliveries.h"
@@ -15,13 +15,11 @@
 #include "office/replica/chain_clock.h"
 #include "office/replica/copy_watch.h"
 #include "office/replica/diagnosis.h"
-#include "office/replica/dissent.h"
 #include "office/replica/eras.h"
-#include "office/replica/gate.h"
 #include "office/replica/lone_damage.h"
 #include "office/replica/peer_repair.h"
-#include "office/replica/quorum_read.h"
 #include "office/replica/seal_wait.h"
+#include "office/replica/tail.h"
 #include "office/replica/third_copy.h"
 #include "office/replica/trail_watch.h"
 #include "office/replica/window.h"
@@ -43,15 +41,12 @@ struct ReplicaMemory {
 
 // Lives on the loop, and may be destroyed at any time. It has its own copy of the chain's record,
 // and hears of its peers only by `hear`.
-class Replica final : QuorumRead::Reader {
+class Replica {
  public:
   // What the replicas on one node share.
   struct Node {
     Environment environment;
-    Calls& calls;
     SpanExchange& exchange;
-    const DirectoryCopy& copy;
-    Attester& attester;
     board::Node& board;
     transfer::Port& port;
   };
@@ -63,6 +58,7 @@ class Replica final : QuorumRead::Reader {
     CompleteThrough::Saved through;
     Histories::Disk pool;
     Window::Files window;
+    Tail::Disk tail;
   };
 
   static std::string store_folder(const std::string& folder) { return folder + "/store"; }
@@ -75,9 +71,19 @@ class Replica final : QuorumRead::Reader {
   // `transfers`.
   Replica(Node node, Calls& transfers, Disk disk, const ChainOptions& options, SourceRecord record,
           PeerProgress::Message peers);
-  ~Replica() override;
+  // Reads that are waiting end with `unavailable`.
+  ~Replica();
 
   void adopt(SourceRecord record, PeerProgress::Message peers);
+  // After each `adopt` that this version of the directory called for.
+  void hear_directory(uint64_t version);
+  // The chain, on the latest settled board.
+  void follow(const board::Chain& chain);
+  // Whether its record hides rows that its store still shows.
+  bool lacks_floors() const;
+  // Rows are hidden only once a board with the record has passed a barrier. Otherwise a statement
+  // with an earlier board could find them again at another replica.
+  void heed_floors(bool have_passed);
   bool is_news(const PeerProgress::Message& peers) const { return peers_.is_news(peers); }
   void hear(PeerProgress::Message peers);
   // Until `may_open`, the node is not sure that its placement is current. A busy node has
@@ -86,8 +92,8 @@ class Replica final : QuorumRead::Reader {
   void hear_of_old_copies(std::vector<NodeName> nodes) {
     copies_.hear_of_old_copies(std::move(nodes));
   }
-  // Whether it has stopped to leave, and its successor has all that it has.
-  bool has_handed_over() const;
+  // Whether it may have spans that no peer has.
+  bool may_have_last_copies() const;
   // Whether it is filling a gap that a majority waits for.
   bool is_catching_up() const;
 
@@ -96,26 +102,20 @@ class Replica final : QuorumRead::Reader {
     gateways_.hear(door, std::move(note), now());
   }
   void take(OldExport file, OldImport::Done done);
-  void give_way(std::string_view why) { quorum_read_.give_way(why); }
-  void read(Callback<Result<PinnedSource>> done, bool may_give_way) {
-    quorum_read_.read(std::move(done), may_give_way);
-  }
+  // The rows up to exactly that point. If it lacks them, it waits for `patience` at most.
+  void read(const ShownPoint& shown, Duration patience, Callback<Result<PinnedSource>> done);
+  void answer(const TailFetch& fetch, Calls::Respond<TailFetch> respond);
   // Whether it can do without ticks for a while, if `report` is that of the last.
   bool may_rest(const ReplicaReport& report) const;
   // In place of a `tick`. False if something has happened that calls for one.
   bool rest();
-  void hurry_reads() { quorum_read_.hurry(); }
-  // Why the last read here failed, or empty. There is one every few seconds at least.
-  const std::string& read_failure() const { return quorum_read_.failure(); }
-  Result<Probe::Reply> answer(const NodeName& from, const Probe& probe);
-  void answer(const NodeName& from, const Confirm& confirm, Calls::Respond<Confirm> respond);
-  void answer(const ReadForWitness& request, Calls::Respond<ReadForWitness> respond);
-  Status force_gate();
-  // Its disk may be old after all. Reads in progress fail, and it passes its gate again.
+  // Why a read at the board's point would fail here, or empty.
+  std::string read_failure() const;
+  // Its disk may be old after all.
   void doubt_disk();
-  // What to remove and fetch again, once this object is gone. That is all, if both peers are open
-  // on one history and this copy holds another: no read ever showed the difference. Or it is an
-  // earlier era that is wrong here, and right at a peer.
+  // What to remove and fetch again, once this object is gone. That is all, if this copy holds
+  // another history than the one that is shown. Or it is an earlier era that is wrong here, and
+  // right at a peer.
   std::vector<std::string> wrong_folders() const;
   // Whether the store has given up files or must number its eras anew. It is then opened again, to
   // stand where it now does.
@@ -135,38 +135,36 @@ class Replica final : QuorumRead::Reader {
   const Window& window() const { return window_; }
 
  private:
+  struct Read {
+    ShownPoint shown;
+    Duration awaits_change_until{};
+    Duration awaits_rows_until{};
+    Callback<Result<PinnedSource>> done;
+  };
+
   static std::string memory_path(const std::string& folder) { return folder + "/replica"; }
   static std::string through_path(const std::string& folder) {
     return store_folder(folder) + "/" + CompleteThrough::Saved::kFileName;
   }
 
-  ChainRef chain() const override { return {store_->source(), record_.placement.version}; }
-  std::vector<NodeName> peers() const override { return peers_.replicas(); }
-  Position position() const override { return store_->position(); }
-  PinnedSource pin_own() const override { return {status(), store_->snapshot()}; }
-  SourceStatus status_at(const Boundary& last, int64_t through_ns) const override {
-    return clock_.status_at(status(), last, through_ns);
-  }
-  std::optional<int64_t> complete_through_ns() const override {
-    return manifests_.complete_through_ns();
-  }
-  void vouch(std::optional<int64_t> through_ns) override { manifests_.through().vouch(through_ns); }
-  CompleteThrough::Caveat caveat() const override { return clock_.caveat(); }
-  bool is_open() const override { return state() == ReplicaState::open; }
-  bool is_frozen() const override { return !eras_.can_be_read(); }
-  RetentionControl& retention() const override { return store_->retention_control(); }
-  DirectoryState directory_state() const override { return {node_.copy.get().version}; }
-  const NodeName& self() const override { return node_.environment.transport.self(); }
-
+  std::vector<NodeName> peers() const { return peers_.replicas(); }
+  Position position() const { return store_->position(); }
+  bool is_open() const { return state() == ReplicaState::open; }
+  const NodeName& self() const { return node_.environment.transport.self(); }
   Duration now() const { return node_.environment.runtime.now(); }
   ReplicaState state() const;
-  Status check(const NodeName& from, const ChainRef& chain) const;
 
-  std::vector<NodeName> gate_peers() const;
-  bool is_joining_by_the_gate() const;
-  bool keeps_gate_under(const Placement& next) const;
+  bool may_report() const;
+  void advance_copy();
+  void heed_point();
+  void report_to_board();
+  void tend_tail();
+  Status check_readable() const;
+  void serve_reads();
+  bool serve(Read& read);
+  SourceStatus status_at(const board::Point& point, const Boundary& last) const;
+  void note_held_point();
 
-  void close_gate();
   void store_changed();
   void update_inlet();
   Inlet::Mode inlet_mode() const;
@@ -198,10 +196,10 @@ class Replica final : QuorumRead::Reader {
   SealFiles seal_files_;
   PeerRepair repair_;
   ThirdCopy third_copy_;
-  Gate gate_;
-  QuorumRead quorum_read_;
+  BoardCopy copy_;
+  Tail tail_;
   TrailWatch trail_;
-  Dissent dissent_;
+  StrayWatch strays_;
   LoneDamage lone_damage_;
   ManifestTracker manifests_;
   ChainClock clock_;
@@ -223,9 +221,23 @@ class Replica final : QuorumRead::Reader {
   Position position_;
   Position ticked_at_;  // the position at the last tick
   Position sealed_at_tick_;
-  Duration gated_since_;
+  uint64_t directory_version_ = 0;
+  bool may_open_ = false;
+  bool has_caught_up_ = false;       // with the board's point, since it started
+  Position shown_;                   // the last such point
+  Duration behind_since_{};          // when it last had that point or was advancing
+  std::optional<Boundary> held_at_;  // the point, while that stands still behind the store
+  bool seeks_held_point_ = false;
+  bool reports_tail_ = false;
+  // The board's point a while ago, when that was, and the one that is to follow.
+  Position aged_point_;
+  Duration aged_at_{};
+  Position ageing_point_;
+  std::vector<Read> reads_;  // that wait
+  Timer read_timer_;
   Duration remembered_at_{};
   bool has_rested_ = false;  // since the last tick
+  Lifetime lifetime_;
 };
 
 }  // namespace weir::office

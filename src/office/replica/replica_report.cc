@@ -6,49 +6,25 @@
 #include "store/upkeep/retention_control.h"
 
 namespace weir::office {
-namespace {
-
-constexpr Duration kGateAlarmAfter = 5s;
-
-Alarm gate_alarm(const std::string& source, const NodeName& self, const Gate& gate) {
-  const std::vector<NodeName> witnesses = gate.silent_witnesses();
-  return {
-      "replica_gated",
-      fmt::format("{} does not answer for {} until it has heard from {}{}", self, source,
-                  fmt::join(gate.silent_peers(), " and "),
-                  witnesses.empty() ? ""
-                                    : fmt::format(", since {} cannot say what queries have shown",
-                                                  fmt::join(witnesses, " and "))),
-      fmt::format("Bring {} back. If that cannot be done, run `weir override {}`: should "
-                  "{}'s disk be old or empty, queries may then lack what they once showed, "
-                  "until it arrives again.",
-                  fmt::join(gate.silent_peers(), " and "), source, self)};
-}
-
-}  // namespace
 
 std::vector<Alarm> Replica::alarms() const {
   std::vector<Alarm> alarms = store_->alarms();
   std::ranges::copy(inlet_.alarms(), std::back_inserter(alarms));
   if (std::optional<Alarm> alarm = eras_.alarm()) alarms.push_back(*std::move(alarm));
   const std::string& source = store_->source();
-  if (state() != ReplicaState::gated || now() - gated_since_ < kGateAlarmAfter) return alarms;
-  if (!gate_.silent_peers().empty()) alarms.push_back(gate_alarm(source, self(), gate_));
-  if (gate_.still_for() >= Roster::kStuckAfter && !gate_.peers_ahead().empty()) {
+  if (state() == ReplicaState::gated && now() - behind_since_ >= Roster::kStuckAfter) {
     alarms.push_back(
         {"replica_gated",
-         fmt::format(
-             "{} does not answer for {} until it has caught up with {}, and is not advancing",
-             self(), source, fmt::join(gate_.peers_ahead(), " and ")),
-         "Check that its disk has room, and that it reaches that node."});
+         fmt::format("{} lacks rows of {} that have been shown, and is not advancing", self(),
+                     source),
+         "Check that its disk has room, and that it reaches the chain's other nodes."});
   }
-  std::set<NodeName> peers = dissent_.dissenters();
-  for (const NodeName& peer : gate_.dissenting_peers()) peers.insert(peer);
-  if (!peers.empty()) {
+  const std::set<NodeName> peers = strays_.dissenters();
+  if (!peers.empty() && copy_.chain().standing == board::Standing::inherited) {
     alarms.push_back(
         {"replicas_disagree",
-         fmt::format("{} holds another history of {} than {}, and does not answer", self(), source,
-                     fmt::join(peers, " and ")),
+         fmt::format("{} holds another history of {} than {}, and none is known to have been shown",
+                     self(), source, fmt::join(peers, " and ")),
          fmt::format("Keep the history that queries have shown. Stop all nodes that "
                      "have the other, remove chains/{} from their data, then start them.",
                      source)});
@@ -131,14 +107,6 @@ void Replica::check_invariants() const {
   WEIR_CHECK(!eras_.is_forked() || inlet_.mode() != Inlet::Mode::open);
 }
 
-std::optional<EarlierFigures> Replica::earlier_read() const {
-  const auto& held = quorum_read_.held_at();
-  if (!held) return std::nullopt;
-  const SourceStatus read = status_at(held->first, held->second);
-  return EarlierFigures{read.lag_s ? std::optional(from_seconds(*read.lag_s)) : std::nullopt,
-                        read.shown_through_ns()};
-}
-
 ReplicaReport Replica::report() const {
   const StoreStats stats = store_->stats();
   ReplicaReport report{.state = state(),
@@ -154,20 +122,18 @@ ReplicaReport Replica::report() const {
                        .leans_on_peers = repair_.has_pulled_lately(),
                        .at_rest = inlet_.at_rest() && histories_.at_rest() &&
                                   !node_.exchange.pulling(store_->source()),
-                       .passed_gate = gate_.is_open(),
-                       .dissenters = dissent_.dissenters(),
+                       .dissenters = strays_.dissenters(),
                        .lineage = store_->lineage(),
                        .stored_bytes = stats.file_bytes + stats.held_bytes + stats.live_bytes,
                        .wall_ns = node_.environment.runtime.wall_ns(),
                        .retention = store_->retention_control().report(),
                        .given_ns = clock_.given_ns(),
-                       .agreed = std::min(quorum_read_.agreed().position, store_->position()),
+                       .shown = std::min(shown_, store_->position()),
                        .chain = progress_of(chain_report_),
                        .withheld = clock_.withheld(),
                        .hears_nothing = diagnosis_.is_long_silent(manifests_, now())};
   report.rows_per_second = stats.rows_per_second;
   report.copied_bytes_per_second = stats.copied_bytes_per_second;
-  report.served = quorum_read_.served();
   report.trails = trail_.trails(now());
   report.sealed = inlet_.sealed(report.holdings);
   report.signed_with = signed_with_;

@@ -24,7 +24,7 @@ constexpr Duration kReopenAfter = 3s;
 constexpr Duration kRemoveAfter = 10min;
 // Time for a move that has failed here to begin on another node, if there is one.
 constexpr Duration kRetryMoveAfter = 1min;
-// Time for a read error to pass, while the peers wait for this replica at their gates.
+// Time for a read error to pass, if the peers lack the board's point as well.
 constexpr Duration kCutAfter = 10s;
 // Longer than a restart keeps a replica from answering.
 constexpr Duration kFailingAfter = 5s;
@@ -49,6 +49,14 @@ ReplicaReport failure_report(const Environment& environment, const std::string& 
 
 }  // namespace
 
+Status check_standing(const std::string& source, board::Standing standing) {
+  if (standing == board::Standing::lost)
+    return unavailable("no replica has the rows that {} has shown", source);
+  if (standing == board::Standing::inherited)
+    return unavailable("{} has yet to hear all its replicas", source);
+  return ok();
+}
+
 ReplicaSet::ReplicaSet(Replica::Node node, DoorCalls& doors, const OfficeOptions& options,
                        const Directory& directory, const Roster& roster)
     : node_(node),
@@ -61,30 +69,15 @@ ReplicaSet::ReplicaSet(Replica::Node node, DoorCalls& doors, const OfficeOptions
 }
 
 void ReplicaSet::serve() {
-  node_.calls.serve<Probe>([this](const NodeName& from, const Probe& probe, auto respond) {
-    Replica* replica = wake(probe.chain.source);
-    respond(replica != nullptr ? replica->answer(from, probe) : not_here(probe.chain.source));
-  });
-  node_.calls.serve<Confirm>([this](const NodeName& from, const Confirm& confirm, auto respond) {
-    Replica* replica = find(confirm.chain.source);
-    if (replica == nullptr) return respond(not_here(confirm.chain.source));
-    replica->answer(from, confirm, std::move(respond));
-  });
-  node_.calls.serve<ReadForWitness>(
-      [this](const NodeName&, const ReadForWitness& request, auto respond) {
-        Replica* replica = find(request.chain.source);
-        if (replica == nullptr) return respond(not_here(request.chain.source));
-        replica->answer(request, std::move(respond));
-      });
-  node_.calls.serve<OpenGate>([this](const NodeName&, const OpenGate& request, auto respond) {
-    Replica* replica = wake(request.source);
-    const Status forced = replica != nullptr ? replica->force_gate() : not_here(request.source);
-    respond(forced.ok() ? Result<Done>(Done{}) : forced);
-  });
   imports_.serve<OldExport>([this](const NodeName&, OldExport file, auto respond) {
     Replica* replica = wake(file.source);
     if (replica == nullptr) return respond(not_here(file.source));
     replica->take(std::move(file), std::move(respond));
+  });
+  imports_.serve<TailFetch>([this](const NodeName&, const TailFetch& fetch, auto respond) {
+    Replica* replica = find(fetch.source);
+    if (replica == nullptr) return respond(not_here(fetch.source));
+    replica->answer(fetch, std::move(respond));
   });
   imports_.serve<PoolSurvey>([this](const NodeName&, const PoolSurvey& survey, auto respond) {
     if (const PoolSurvey::Reply* offer = offer_of(survey.source)) return respond(*offer);
@@ -217,7 +210,12 @@ void ReplicaSet::hear_of(const std::string& source) {
   if (slot != slots_.end() && slot->second.replica) tell_of_peers(source, slot->second);
 }
 
-void ReplicaSet::follow(const board::Board& /*before*/, const board::Board& /*settled*/) {}
+void ReplicaSet::follow(const board::Board& before, const board::Board& settled) {
+  settled.chains.for_each_change(before.chains, [&](size_t place) {
+    const board::Chain& chain = settled.chains[place];
+    if (Replica* replica = find(chain.name)) replica->follow(chain);
+  });
+}
 
 void ReplicaSet::adopt() {
   if (directory_.version > 0) strays_ = {options_, directory_};
@@ -230,17 +228,45 @@ void ReplicaSet::adopt() {
     } else if (is_held) {
       // Each chain would otherwise write to the disk whenever any other moves.
       const std::string before = std::exchange(slot.adopted, tagged::encode(record->second));
-      if (slot.adopted == before) continue;
-      slot.replica->adopt(record->second, peers_of(source));
-      slot.is_dormant = false;
-      wake(source, slot, kTicksAwake);
+      if (slot.adopted != before) {
+        slot.replica->adopt(record->second, peers_of(source));
+        heed_floors(*slot.replica);
+        slot.is_dormant = false;
+        wake(source, slot, kTicksAwake);
+      }
+      slot.replica->hear_directory(directory_.version);
     } else {
       log::info("{} has moved away", source);
-      const bool has_handed_over = slot.replica->has_handed_over();
-      slot = {.closed_at = node_.environment.runtime.now()};
-      if (has_handed_over) slot.offer.emplace();
+      slot = {.closed_at = node_.environment.runtime.now(),
+              .owes_offer = slot.replica->may_have_last_copies()};
+      if (!slot.owes_offer) slot.offer.emplace();
     }
   }
+}
+
+void ReplicaSet::heed_floors(Replica& replica) {
+  replica.heed_floors(directory_.version <= passed_version_);
+  if (!replica.lacks_floors() || std::exchange(is_passing_, true)) return;
+  node_.board.pass_barrier([this](const Result<board::BoardPtr>& passed) {
+    is_passing_ = false;
+    if (!passed.ok()) return;  // the next tick tries again
+    passed_version_ = (*passed)->directory->version;
+    if (directory_.version > passed_version_) return;
+    for (auto& [source, slot] : slots_) {
+      if (slot.replica && slot.replica->lacks_floors()) slot.replica->heed_floors(true);
+    }
+  });
+}
+
+void ReplicaSet::read(const std::string& source, const ShownPoint& shown, Duration patience,
+                      Callback<Result<PinnedSource>> done) {
+  if (const Status standing = check_standing(source, shown.standing); !standing.ok())
+    return done(standing);
+  Replica* replica = find(source);
+  if (replica == nullptr) return done(not_here(source));
+  passed_version_ = std::max(passed_version_, shown.directory);
+  if (replica->lacks_floors()) heed_floors(*replica);
+  replica->read(shown, patience, std::move(done));
 }
 
 void ReplicaSet::close_gates() {
@@ -268,10 +294,9 @@ void ReplicaSet::plan_rest(Slot& slot, const ReplicaReport& report) {
   slot.due_at = ticks_ + ticks - node_.environment.runtime.random() % (ticks / 5 + 1);
 }
 
-void ReplicaSet::tick(bool directory_is_current, bool directory_is_saved) {
+void ReplicaSet::tick(bool directory_is_current) {
   ++ticks_;
-  Conditions conditions{directory_is_current, directory_is_saved,
-                        old_copies_in(directory_, roster_)};
+  Conditions conditions{directory_is_current, old_copies_in(directory_, roster_)};
   for (const auto& [node, record] : directory_.nodes) {
     if (const NodeReport* report = roster_.report_of(node))
       conditions.nodes[node] = {report->boot, roster_.is_stuck(node)};
@@ -295,7 +320,7 @@ void ReplicaSet::tick(bool directory_is_current, bool directory_is_saved) {
 void ReplicaSet::tick_replica(const std::string& source, const SourceRecord& record,
                               Replica& replica) {
   RetentionControl& retention = replica.store().retention_control();
-  if (record.retention) retention.apply(*record.retention, conditions_.directory_is_saved);
+  heed_floors(replica);
   retention.count_standstill(record.standstills, record.retirement && record.retirement->ages);
   retention.hold_for(strays_.reason_to_hold(options_for(source)));
   const auto offering = conditions_.old_copies.find(source);
@@ -378,10 +403,9 @@ void ReplicaSet::open(const std::string& source, Slot& slot) {
         slot.replica =
             std::make_unique<Replica>(node_, imports_, *std::move(disk), options_for(source),
                                       record->second, peers_of(source));
-        // Before it answers at a peer's gate.
-        if (const std::optional<RetentionRecord>& retention = record->second.retention) {
-          slot.replica->store().retention_control().apply(*retention);
-        }
+        slot.replica->hear_directory(directory_.version);
+        if (const board::Chain* chain = roster_.chain(source)) slot.replica->follow(*chain);
+        heed_floors(*slot.replica);
       });
 }
 
@@ -446,6 +470,7 @@ void ReplicaSet::add_reports(NodeReport& report) {
   for (auto* entry : ticked_) {
     auto& [source, slot] = *entry;
     if (slot.offer && !slot.offer->names.empty()) report.old_copies.insert(source);
+    if (slot.owes_offer && !slot.offer) report.is_retired = false;
     if (!slot.replica && slot.failure.ok()) {
       if (reported_.erase(source) > 0) report.gone.insert(source);
       continue;

@@ -10,6 +10,9 @@
 
 namespace weir::office {
 
+// Why a chain that is not `shown` is refused.
+Status check_standing(const std::string& source, board::Standing standing);
+
 class ReplicaSet {
  public:
   static std::string chains_folder(const std::string& data_folder) {
@@ -22,12 +25,15 @@ class ReplicaSet {
 
   // Call it as soon as the directory has changed.
   void adopt();
-  void tick(bool directory_is_current, bool directory_is_saved);
+  void tick(bool directory_is_current);
   // Call it when the roster has had a report of a peer's copy.
   void hear_of(const std::string& source);
   void close_gates();
   // As board::Node::Listener.
   void follow(const board::Board& before, const board::Board& settled);
+  // As Replica::read. `shown` is from a board that has passed a barrier.
+  void read(const std::string& source, const ShownPoint& shown, Duration patience,
+            Callback<Result<PinnedSource>> done);
 
   // To the replica on any node.
   void send_old_export(const NodeName& to, const OldExport& file,
@@ -57,6 +63,7 @@ class ReplicaSet {
     // Of a copy that has moved away (old_copies.h), once it has been looked at. It is emptied when
     // the replicas have taken it.
     std::optional<PoolSurvey::Reply> offer;
+    bool owes_offer = false;
     std::string adopted;  // the chain's record, encoded
     // These are numbers of ticks.
     uint64_t ticked_at = 0;
@@ -67,7 +74,6 @@ class ReplicaSet {
   // What a tick goes by, beside the chain's record and its peers.
   struct Conditions {
     bool directory_is_current = false;
-    bool directory_is_saved = false;
     std::map<std::string, std::vector<NodeName>> old_copies;
     std::map<NodeName, std::pair<uint64_t, bool>>
         nodes;  // the boots of those that are up, and if stuck
@@ -78,6 +84,7 @@ class ReplicaSet {
   static std::string read_failure(const Slot& slot);
   PeerProgress::Message peers_of(const std::string& source) const;
   void wake(const std::string& source, Slot& slot, uint64_t for_ticks);
+  void heed_floors(Replica& replica);
   void tell_of_peers(const std::string& source, Slot& slot);
   bool rests(const std::string& source, Slot& slot, size_t number);
   void tend(const std::string& source, const SourceRecord& record, Slot& slot);
@@ -100,6 +107,9 @@ class ReplicaSet {
   const Directory& directory_;
   const Roster& roster_;
   StrayRetentions strays_;
+  uint64_t passed_version_ =
+      0;  // of the directory, on the last board known to have passed a barrier
+  bool is_passing_ = false;
   size_t opened_ = 0;
   Calls imports_;  // on a channel of their own, since no read may wait behind a file
   std::map<std::string, Slot> slots_;

@@ -76,28 +76,21 @@ TEST(StuckReplicas, TwoMayRestartWhileTheyAreBehindTheThird) {
   }
 }
 
-// Once o3 has restarted too, the two runs leave the same disks and no memory of a read.
-TEST(StuckReplicas, OneThatMayHaveShownMoreWaitsWithAnAlarmUntilItHasRoom) {
-  for (const bool has_shown_more : {false, true}) {
-    World world({});
-    fill_all_in_turn(world);
-    const fake::Disk::Image image = world.machine("o2").disk.image();
-    if (has_shown_more) {
-      world.link().loss = 1;
-      world.machine("o2").disk.faults = {};
-      world.run_for(5s);
-      ASSERT_EQ(world.read().status(), ok());
-      fill(world, "o2");
-    } else {
-      for (const char* node : {"o1", "o3"}) world.restart(node);
-    }
-    world.restart_from("o2", image);
-    world.run_for(35s);
-    EXPECT_TRUE(absl::IsUnavailable(world.read_on("o2").status())) << has_shown_more;
-    EXPECT_THAT(world.alarm_codes(), testing::Contains("replica_gated"));
-    for (const char* node : {"o2", "o3"}) world.machine(node).disk.faults = {};
-    EXPECT_TRUE(world.eventually([&] { return world.read_on("o2").ok(); }));
-  }
+TEST(StuckReplicas, OneThatHasLostWhatItShowedWaitsWithAnAlarmUntilItHasRoom) {
+  World world({});
+  fill_all_in_turn(world);
+  const fake::Disk::Image image = world.machine("o2").disk.image();
+  world.link().loss = 1;
+  world.machine("o2").disk.faults = {};
+  world.run_for(5s);
+  ASSERT_EQ(world.read().status(), ok());
+  fill(world, "o2");
+  world.restart_from("o2", image);
+  world.run_for(35s);
+  EXPECT_TRUE(absl::IsUnavailable(world.read_on("o2").status()));
+  EXPECT_THAT(world.alarm_codes(), testing::Contains("replica_gated"));
+  for (const char* node : {"o2", "o3"}) world.machine(node).disk.faults = {};
+  EXPECT_TRUE(world.eventually([&] { return world.read_on("o2").ok(); }));
 }
 
 }  // namespace

@@ -17,47 +17,18 @@ void put_first(const GapReport& gap, std::vector<GapReport>& gaps) {
 
 }  // namespace
 
-std::optional<Position> position_as_read(const std::string& source, const Placement& placement,
-                                         const Roster& roster) {
-  std::vector<Position> open;
-  std::vector<Position> agreed;
-  Position served;
-  Position laggards{UINT64_MAX};
-  Position unheard{UINT64_MAX};
-  for (const NodeName& node : placement.replicas) {
-    // One that this node does not hear may still be the only peer of a reader.
-    const ReplicaReport* last = roster.last_replica_on(node, source);
-    if (last != nullptr && last->state == ReplicaState::open && last->trails)
-      laggards = std::min(laggards, last->position);
-    if (!roster.is_up(node))
-      unheard = std::min(unheard, last != nullptr ? last->position : Position{});
-    if (!roster.is_open(node, source)) continue;
-    const ReplicaReport& report = *roster.replica_on(node, source);
-    agreed.push_back(report.agreed);
-    served = std::max(served, std::min(report.served, report.position));
-    open.push_back(report.position);
-  }
-  if (open.size() < placement.majority()) {
-    if (open.empty() || laggards >= std::ranges::min(open)) return std::nullopt;
-    return std::max(served, laggards);
-  }
-  // An agreement that only one side has noted, since its answer was lost, binds no later read.
-  std::ranges::sort(agreed, std::greater());
-  return std::max({served, agreed[placement.majority() - 1],
-                   std::min({laggards, unheard, std::ranges::min(open)})});
-}
-
-std::optional<HeldReads> held_reads(const std::vector<const SeenReplica*>& reports) {
+std::optional<HeldReads> held_reads(const std::vector<const SeenReplica*>& reports,
+                                    Position applied) {
   HeldReads held;
   for (const SeenReplica* report : reports) {
-    if (!report->is_open()) continue;
-    if (report->earlier_read) held.reader = report;
-    if (held.stuck == nullptr || report->position < held.stuck->position) held.stuck = report;
+    // The point may have caught up since that report.
+    if (report->is_open() && report->earlier_read && report->position > applied)
+      held.reader = report;
   }
-  // The last read may be from before the stuck one caught up.
-  if (held.reader == nullptr || held.stuck->position >= held.reader->position ||
-      held.stuck->chain.state == ChainState::live) {
-    return std::nullopt;
+  if (held.reader == nullptr) return std::nullopt;
+  for (const SeenReplica* report : reports) {
+    if (report == held.reader || !report->is_open()) continue;
+    if (held.stuck == nullptr || report->position > held.stuck->position) held.stuck = report;
   }
   return held;
 }
@@ -71,18 +42,13 @@ void show_as_read(const HeldReads& held, Position applied, ChainReport& chain) {
 
   const ChainReport& own = held.reader->chain;
   chain.gaps = own.gaps;
-  if (applied < held.reader->position) {
-    const int64_t from_ns = read.complete_through_ns.value_or(0);
-    put_first({applied + 1, held.reader->position, from_ns,
-               own.complete_through_ns.value_or(from_ns), true},
-              chain.gaps);
-  }
-  // Queries then lack no rows, but their time stands still.
-  if (chain.gaps.empty()) chain.gaps = held.stuck->chain.gaps;
-  if (chain.gaps.empty()) return;
+  const int64_t from_ns = read.complete_through_ns.value_or(0);
+  put_first({applied + 1, held.reader->position, from_ns, own.complete_through_ns.value_or(from_ns),
+             true},
+            chain.gaps);
   chain.state = std::max(chain.state, ChainState::repairing);
   // Reads wait for the second replica, and not for a third copy.
-  if (held.stuck->progress->copies_later) {
+  if (held.stuck == nullptr || held.stuck->progress->copies_later) {
     chain.catch_up = chain.catch_up.value_or(CatchUp{.progress = 1});
     return;
   }

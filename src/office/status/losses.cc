@@ -23,7 +23,7 @@ class Survival {
         return !roster.is_open(node, source);
       });
       std::ranges::sort(open);
-      chains_.try_emplace({std::move(open), record.placement.majority()}, source);
+      chains_.try_emplace(std::move(open), source);
     }
   }
 
@@ -33,15 +33,9 @@ class Survival {
     const auto without = [&](std::string_view harm) {
       return fmt::format("without {}, {}", fmt::join(lost, " and "), harm);
     };
-    // A read is known to two replicas and a witness.
-    const bool lacks_witness =
-        electorate_.has_witnesses && std::ranges::count_if(electorate_.members, runs) < 3;
-    if (lacks_witness || !board::is_majority(roster_.board().keepers(), runs))
-      return without("no query would work");
-    for (const auto& [replicas, source] : chains_) {
-      const auto& [open, needed] = replicas;
-      if (std::cmp_less(std::ranges::count_if(open, stays), needed))
-        return without(source + " could not be read");
+    if (!board::is_majority(roster_.board().keepers(), runs)) return without("no query would work");
+    for (const auto& [open, source] : chains_) {
+      if (std::ranges::none_of(open, stays)) return without(source + " could not be read");
     }
     return "";
   }
@@ -67,8 +61,8 @@ class Survival {
  private:
   const Roster& roster_;
   Electorate electorate_;
-  // One chain for each set of open replicas, and the number of them that a read needs.
-  std::map<std::pair<Nodes, size_t>, std::string> chains_;
+  // One chain for each set of open replicas. A read needs any one of them.
+  std::map<Nodes, std::string> chains_;
 };
 
 // Another replica has all that one shows. It may lack what waits behind a gap, or has yet to reach

@@ -151,14 +151,22 @@ bool merge_replicas(const std::vector<SeenReplica>& seen, const Placement& place
   if (reports.empty()) return false;
   const size_t majority = placement.majority();
   const SeenReplica& deciding = deciding_of(reports, majority);
-  const std::optional<HeldReads> held = held_reads(reports);
+  const board::Chain* shown = roster.chain(chain.source);
+  const bool has_point = shown != nullptr && shown->standing != board::Standing::inherited;
+  const std::optional<HeldReads> held =
+      has_point ? held_reads(reports, shown->point.position) : std::nullopt;
   const SeenReplica* behind = held ? nullptr : left_behind(reports, majority, deciding);
   const SeenReplica& best = behind != nullptr ? *behind : deciding;
-  chain.applied = position_as_read(chain.source, placement, roster).value_or(best.position);
+  chain.applied = has_point ? shown->point.position : best.position;
   chain.lineage = best.progress->lineage;
   chain.cold_bytes = best.progress->cold_bytes;
   chain.stored_bytes = best.progress->stored_bytes;
   chain.report = merge(reports, best);
+  // No statement gets a later time than the board has.
+  if (has_point) {
+    chain.report.complete_through_ns =
+        std::min(chain.report.complete_through_ns, shown->point.through_ns);
+  }
   if (held) show_as_read(*held, chain.applied, chain.report);
   return true;
 }

@@ -7,36 +7,20 @@
 #include "office/intake/intake.h"
 #include "office/status/damage_alarm.h"
 #include "office/status/merged_replicas.h"
+#include "office/status/point_alarms.h"
 
 namespace weir::office {
 namespace {
 
-// So that a node's own start, or another's restart, raises no alarm.
-constexpr Duration kAlarmAfter = 5s;
-
-std::vector<NodeName> down_among(const std::vector<NodeName>& nodes, const Roster& roster) {
-  std::vector<NodeName> down;
-  std::ranges::copy_if(nodes, std::back_inserter(down), [&](const NodeName& node) {
-    return roster.silent_for(node) >= kAlarmAfter;
-  });
-  return down;
-}
-
-bool lacks_majority(const Placement& placement, const Roster& roster) {
-  return placement.replicas.size() - down_among(placement.replicas, roster).size() <
-         placement.majority();
-}
-
 // The replicas that this node still hears may be the ones that are cut off.
-// A query then gets no more than the last of a majority was known to have.
+// A query then gets no more than the second was known to have.
 void allow_for_silence(const Placement& placement, const Roster& roster, ChainView& chain) {
-  std::vector<NodeName> nodes = placement.replicas;
+  std::vector<NodeName> nodes = placement.counted();
   if (nodes.empty()) return;
   std::ranges::sort(nodes, {}, [&](const NodeName& node) { return roster.silent_for(node); });
-  const NodeName& last = nodes[placement.majority() - 1];
+  const NodeName& last = nodes[std::min<size_t>(1, nodes.size() - 1)];
   const ReplicaReport* report = roster.last_replica_on(last, chain.source);
   if (roster.silent_for(last) < kReportLate || report == nullptr) return;
-  chain.applied = std::min(chain.applied, report->position);
   if (!chain.report.lag) return;
   chain.report.lag =
       std::max(*chain.report.lag,
@@ -52,33 +36,6 @@ void suspect_down_nodes(const std::vector<NodeName>& down, ChainReport& report) 
         "point the diode at another node. If not: {}",
         fmt::join(down, " or "), alarm.alarm.action);
   }
-}
-
-std::optional<Alarm> unreadable_alarm(const std::string& source, const Placement& placement,
-                                      const Roster& roster) {
-  std::vector<std::string> reasons;
-  for (const NodeName& node : placement.replicas) {
-    const NodeReport* report = roster.report_of(node);
-    if (roster.silent_for(node) >= kAlarmAfter) {
-      reasons.push_back(node + " is down");
-    } else if (report != nullptr && report->failing_reads.contains(source)) {
-      reasons.push_back(fmt::format("on {}, {}", node, report->failing_reads.at(source)));
-    }
-  }
-  if (lacks_majority(placement, roster)) {
-    return Alarm{
-        "chain_unreadable",
-        fmt::format("{} cannot be read while {} are down", source,
-                    fmt::join(down_among(placement.replicas, roster), " and ")),
-        fmt::format("Bring back enough of them that {} of its replicas run, or mend this node's "
-                    "network if they are up. If they are lost, see the runbook.",
-                    placement.majority())};
-  }
-  if (reasons.size() < placement.replicas.size()) return std::nullopt;
-  return Alarm{"chain_unreadable",
-               fmt::format("{} cannot be read: {}", source, fmt::join(reasons, "; ")),
-               "Two open replicas must reach each other and one position. Start a node that is "
-               "down, make room on one that is stuck, and see the chain's other alarms."};
 }
 
 // The alarms that stay are about the office's own copies.
@@ -118,16 +75,17 @@ ChainView chain_view(const std::string& source, const SourceRecord& record,
     allow_for_silence(record.placement, roster, chain);
   } else {
     chain.report.lag_unknown = "no replica is up";
+    if (const board::Chain* shown = roster.chain(source)) chain.applied = shown->point.position;
   }
   if (is_in_force(record.retirement, name_of(chain.report.state), chain.applied,
                   chain.report.newest)) {
     show_as_retired(chain.report);
   }
   // One replica cannot vouch for a chain: it may be the one that is cut off.
-  if (lacks_majority(record.placement, roster)) {
+  if (lacks_a_second(record.placement, roster)) {
     chain.report.state = std::max(chain.report.state, ChainState::silent);
   }
-  if (std::optional<Alarm> alarm = unreadable_alarm(source, record.placement, roster)) {
+  if (std::optional<Alarm> alarm = point_alarm(source, record.placement, roster)) {
     chain.report.alarms.push_back({*std::move(alarm)});
   }
   if (std::optional<ChainAlarm> alarm = damage_alarm(source, record.placement, roster)) {

@@ -90,8 +90,8 @@ void RetentionControl::inherit(const retention_file::Loaded& loaded) {
   retention_file::save(context.fs, context.options.folder, record).IgnoreError();
 }
 
-void RetentionControl::apply(const RetentionRecord& record, bool outlasts_restart) {
-  if (outlasts_restart) hide(record.hidden);
+void RetentionControl::apply(const RetentionRecord& record, bool is_certain) {
+  if (is_certain) hide(record.hidden);
   if (logged_ == record) return;
   logged_ = in_force_ = record;
   proposal_.reset();
@@ -225,7 +225,8 @@ bool RetentionControl::is_settled(const RetentionSetting& setting) const {
 
 bool RetentionControl::may_answer() const {
   if (in_force_.unproven && !floors_.empty()) return false;  // the log's record is on its way
-  return was_in_touch_ || (logged_ && hidden_if_followed_.empty());
+  const bool keeps_everything = own_ == RetentionSetting{} && in_force_ == RetentionRecord{};
+  return was_in_touch_ || keeps_everything || (logged_ && hidden_if_followed_.empty());
 }
 
 std::vector<Alarm> RetentionControl::alarms() const {

@@ -2,7 +2,7 @@
 // log's next record (retention_vote.h). On the loop.
 //
 // A floor that is in the log holds for good. So a replica takes one from whoever knows it: from the
-// log, a peer's report, a read or its gate. It hides the rows at once, and needs no disk for that.
+// log or a peer's report. It hides the rows at once, and needs no disk for that.
 // It erases them once a majority hides them, since a peer may copy the thinned file.
 //
 // Until the log has a record, the replicas go by what they have **inherited**: the file `retention`
@@ -29,9 +29,8 @@ class RetentionControl {
   // Before the first report: the site's log has rows that the store has yet to be given again.
   void await_earlier_rows() { awaits_earlier_rows_ = true; }
 
-  // Takes the log's record. Its floors wait unless it `outlasts_restart` on this node, so that each
-  // floor in use is on some replica's disk.
-  void apply(const RetentionRecord& record, bool outlasts_restart = true);
+  // Takes the log's record. Its floors wait unless it `is_certain` that every later read has them.
+  void apply(const RetentionRecord& record, bool is_certain = true);
   const std::optional<RetentionRecord>& logged() const { return logged_; }
 
   RetentionReport report() const;
@@ -57,8 +56,7 @@ class RetentionControl {
 
   // Whether a query may read a snapshot taken now.
   bool may_answer() const;
-  // The floors of such a snapshot. A read must leave out all that an earlier one did, so the
-  // replicas of a read give each other theirs, and a starting one takes its peers' at its gate.
+  // The floors of such a snapshot.
   const std::vector<HiddenRows>& hidden() const { return floors_; }
   void hide(const std::vector<HiddenRows>& floors);
 

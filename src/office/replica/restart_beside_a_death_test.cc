@@ -22,7 +22,7 @@ fake::Disk::Image show_more_than_o3_has(World& world) {
   return old;
 }
 
-TEST(Witness, ReadsResumeSoonAfterARestartAtAnyMomentAfterADeath) {
+TEST(RestartBesideADeath, ReadsResumeSoonAfterARestartAtAnyMomentAfterADeath) {
   for (const Duration wait : {0ms, 100ms, 1000ms, 20'000ms}) {
     for (const bool is_wiped : {false, true}) {
       World world({.nodes = is_wiped ? 5U : 6U});
@@ -37,7 +37,7 @@ TEST(Witness, ReadsResumeSoonAfterARestartAtAnyMomentAfterADeath) {
   }
 }
 
-TEST(Witness, EveryOtherNodeMayRestartInTurnWhileOneIsDead) {
+TEST(RestartBesideADeath, EveryOtherNodeMayRestartInTurnWhileOneIsDead) {
   const std::vector<std::string> sources{"s01", "s02", "s03"};
   World world({.sources = sources});
   world.run_for(5s);
@@ -49,7 +49,7 @@ TEST(Witness, EveryOtherNodeMayRestartInTurnWhileOneIsDead) {
   }
 }
 
-TEST(Witness, SoMayTheThreeThatAreLeftOfFour) {
+TEST(RestartBesideADeath, SoMayTheThreeThatAreLeftOfFour) {
   const std::vector<std::string> sources{"s01", "s02", "s03", "s04"};
   World world({.nodes = 4, .sources = sources});
   world.run_for(5s);
@@ -58,14 +58,10 @@ TEST(Witness, SoMayTheThreeThatAreLeftOfFour) {
     world.restart(node);
     world.run_for(4s);
     for (const std::string& source : sources) EXPECT_EQ(world.read(source).status(), ok()) << node;
-    EXPECT_EQ(world.outcome_of<Status>(
-                  [&](const auto& done) { world.office(node).confirm_sources(done); }),
-              ok())
-        << node;
   }
 }
 
-TEST(Witness, TheRestartedReplicaMayBeTheOnlyOneWithAllThatWasShown) {
+TEST(RestartBesideADeath, TheRestartedReplicaMayBeTheOnlyOneWithAllThatWasShown) {
   World world({});
   show_more_than_o3_has(world);
   world.restart("o2");
@@ -73,12 +69,12 @@ TEST(Witness, TheRestartedReplicaMayBeTheOnlyOneWithAllThatWasShown) {
   EXPECT_TRUE(answers_within(world, 5s));
 }
 
-TEST(Witness, NothingIsReadWhileOnlyTheDeadNodeHasWhatWasShown) {
-  for (const auto& [nodes, witnesses_restart] :
+TEST(RestartBesideADeath, NothingIsReadWhileOnlyTheDeadNodeHasWhatWasShown) {
+  for (const auto& [nodes, others_restart] :
        {std::pair(6U, false), {6, true}, {4, false}, {4, true}}) {
     World world({.nodes = nodes, .sources = {"s01", "s02"}});
     world.restart_from("o2", show_more_than_o3_has(world));
-    if (witnesses_restart) {
+    if (others_restart) {
       for (size_t node = 4; node <= nodes; ++node) world.restart(fmt::format("o{}", node));
     }
     world.network.faults.cut.clear();
@@ -88,8 +84,8 @@ TEST(Witness, NothingIsReadWhileOnlyTheDeadNodeHasWhatWasShown) {
   }
 }
 
-// o1 and o2 show more than o3 has, and o5 notes that. Then the chain follows its diode to o5.
-TEST(Witness, NothingGoesBackAfterAChainHasMovedToItsWitness) {
+// o1 and o2 show more than o3 has. Then the chain follows its diode to o5.
+TEST(RestartBesideADeath, NothingGoesBackAfterAChainHasMovedToANodeThatThenLosesItsDisk) {
   World world({.nodes = 5});
   world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o5"); };
   world.run_for(3s);
@@ -107,49 +103,6 @@ TEST(Witness, NothingGoesBackAfterAChainHasMovedToItsWitness) {
   EXPECT_FALSE(answers_within(world, 20s));
   world.start("o2");
   EXPECT_TRUE(answers_within(world, 10s));
-}
-
-TEST(Witness, TwoReplicasShowNothingNewWithoutAThirdNode) {
-  World world({});
-  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o1"); };
-  world.run_for(5s);
-  for (const char* node : {"o3", "o4", "o5"}) world.crash(node);
-  world.run_for(1s);
-  const Duration began = world.scheduler.now();
-  EXPECT_TRUE(world.read_on("o1").ok());
-  EXPECT_LT(world.scheduler.now() - began, 500ms);
-  world.crash("o6");
-  world.run_for(1s);
-  EXPECT_THAT(message_of(world.read_on("o1").status()), testing::HasSubstr("no third node"));
-}
-
-// Nobody reads, but each replica tries a read every few seconds.
-TEST(Witness, AnOfficeWhoseAnswersAreAllSlowDoesNotAskEverMoreNodes) {
-  World world({.nodes = 16, .sources = {"s01", "s02", "s03", "s04"}});
-  // Files that land on several nodes would overtake each other, and a gap calls for more reads.
-  for (const char* source : {"s01", "s02", "s03", "s04"})
-    world.link(source).divert = [&](const SharedBytes& file) { world.deliver(file, "o1"); };
-  size_t attests = 0;
-  world.network.tap = [&](std::string_view channel, const std::string& message) {
-    if (channel != "office") return;
-    ByteReader in(message);
-    Stamp stamp;
-    tagged::read_head(in, stamp);
-    if (in.fixed<uint8_t>() == Attest::kId) ++attests;
-  };
-  const auto attests_in_a_while = [&] {
-    world.run_for(20s);
-    attests = 0;
-    world.run_for(15s);
-    return attests;
-  };
-  const size_t while_quick = attests_in_a_while();
-  ASSERT_GT(while_quick, 0);
-  world.network.faults.delay_min = 200ms;
-  world.network.faults.delay_max = 220ms;
-  EXPECT_LE(attests_in_a_while(), 2 * while_quick);
-  EXPECT_TRUE(answers_within(world, 10s));
-  world.network.tap = nullptr;
 }
 
 }  // namespace

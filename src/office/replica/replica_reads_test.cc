@@ -1,5 +1,4 @@
-#include <gtest/gtest-spi.h>
-
+// Reads at the board's point. The replicas of s01 are o1, o2 and o3.
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -22,7 +21,7 @@ std::string why_unreadable(World& world) {
   return message;
 }
 
-TEST(QuorumRead, AnyOneNodeMayDieOrPause) {
+TEST(ReplicaReads, AnyOneNodeMayDieOrPause) {
   for (const bool pause : {false, true}) {
     World world({});
     world.run_for(2s);
@@ -39,7 +38,7 @@ TEST(QuorumRead, AnyOneNodeMayDieOrPause) {
   }
 }
 
-TEST(QuorumRead, OneReplicaAloneAnswersNothing) {
+TEST(ReplicaReads, AReplicaThatIsCutOffAnswersNothing) {
   World world({});
   world.run_for(2s);
   world.network.isolate("o1");
@@ -47,7 +46,7 @@ TEST(QuorumRead, OneReplicaAloneAnswersNothing) {
   EXPECT_TRUE(world.read_on("o2").ok());
 }
 
-TEST(QuorumRead, ReplicasWhoseDisksFillOneAfterAnotherStillAnswer) {
+TEST(ReplicaReads, ReplicasWhoseDisksFillOneAfterAnotherStillAnswer) {
   World world({});
   world.run_for(2s);
   for (const char* name : {"o1", "o2", "o3"}) {
@@ -65,7 +64,7 @@ TEST(QuorumRead, ReplicasWhoseDisksFillOneAfterAnotherStillAnswer) {
 
 // As when many chains catch up at once: each replica is at another position, and each message waits
 // for a busy loop.
-TEST(QuorumRead, ReplicasAtThreePositionsAnswerThoughMessagesAreSlow) {
+TEST(ReplicaReads, ReplicasAtThreePositionsAnswerThoughMessagesAreSlow) {
   World world({});
   world.run_for(2s);
   for (const char* name : {"o1", "o2", "o3"}) {
@@ -77,14 +76,14 @@ TEST(QuorumRead, ReplicasAtThreePositionsAnswerThoughMessagesAreSlow) {
   EXPECT_TRUE(world.read().ok());
 }
 
-TEST(QuorumRead, KnownBugMessagesThatTakeOverHalfASecondFailEveryRead) {
+TEST(ReplicaReads, MessagesThatTakeOverHalfASecondFailNoRead) {
   World world({});
   world.run_for(2s);
   world.network.faults.delay_min = world.network.faults.delay_max = 600ms;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(why_unreadable(world), ""), "cannot be read");
+  EXPECT_EQ(why_unreadable(world), "");
+  EXPECT_TRUE(world.read().ok());
 }
 
-// Until its first read, only witnesses could tell it how much it showed before.
 void restart_until_open(World& world, const NodeName& node) {
   world.restart(node);
   const auto is_open = [&] {
@@ -94,7 +93,7 @@ void restart_until_open(World& world, const NodeName& node) {
   ASSERT_TRUE(world.scheduler.run_until(is_open, 10s));
 }
 
-TEST(QuorumRead, OneReplicaDownOneFullAndOneRestartedRaiseAnAlarmThoughNobodyReads) {
+TEST(ReplicaReads, OneReplicaDownOneFullAndOneRestartedStillAnswer) {
   World world({.nodes = 3});
   world.run_for(2s);
   const auto room = std::exchange(world.machine("o2").disk.faults.capacity_bytes, 1);
@@ -102,41 +101,35 @@ TEST(QuorumRead, OneReplicaDownOneFullAndOneRestartedRaiseAnAlarmThoughNobodyRea
 
   restart_until_open(world, "o3");
   world.crash("o1");
-  EXPECT_EQ(why_unreadable(world),
-            "s01 cannot be read: o1 is down; "
-            "on o2, no second replica of s01 confirms this one, "
-            "since o1 does not answer and o3 is ahead of it; "
-            "on o3, no second replica of s01 confirms this one, "
-            "since o1 does not answer and o2 is stuck behind it");
-  EXPECT_FALSE(world.read().ok());
+  EXPECT_EQ(why_unreadable(world), "");
+  EXPECT_TRUE(world.read().ok());
 
   world.machine("o2").disk.faults.capacity_bytes = room;
   EXPECT_TRUE(world.catches_up());
-  world.run_for(1s);
-  EXPECT_EQ(why_unreadable(world), "");
 }
 
-TEST(QuorumRead, OneReplicaGatedOneFullAndOneRestartedRaiseAnAlarm) {
-  World world({.nodes = 3});
+TEST(ReplicaReads, IfThoseThatHaveThePointAreDownAnAlarmSaysSoThoughNobodyReads) {
+  World world({});
   world.run_for(2s);
-  for (const char* name : {"o1", "o2"}) {
-    world.machine(name).disk.faults.capacity_bytes = 1;
-    world.run_for(1s);
-  }
-  world.restart("o1");
-  restart_until_open(world, "o3");
-  EXPECT_THAT(why_unreadable(world), HasSubstr("o2 is stuck behind it"));
+  world.machine("o2").disk.faults.full_under = "/chains/";
+  world.run_for(2s);
+  for (const char* node : {"o1", "o3"}) world.crash(node);
+  EXPECT_EQ(why_unreadable(world),
+            "s01 cannot be read: o1 is down; on o2, its copy lacks rows that have been shown; "
+            "o3 is down");
   EXPECT_FALSE(world.read().ok());
 }
 
-TEST(QuorumRead, ReplicasThatAreCutOffOnlyFromEachOtherRaiseAnAlarm) {
+TEST(ReplicaReads, ReplicasThatAreCutOffOnlyFromEachOtherGoOn) {
   World world({});
   world.run_for(2s);
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o5"); };
   world.network.faults.cut = {{"o1", "o2"}, {"o2", "o3"}, {"o3", "o1"}};
-  EXPECT_THAT(why_unreadable(world), HasSubstr("o1 does not answer and o2 does not answer"));
+  EXPECT_EQ(why_unreadable(world), "");
+  EXPECT_TRUE(world.catches_up());
 }
 
-TEST(QuorumRead, AGatedReplicaConfirmsNoFloorThatWasPassedOnAClonesHistory) {
+TEST(ReplicaReads, TwoThatHavePassedThePointOnAClonesHistoryDoNotShowIt) {
   World world({});
   world.run_for(2s);
   world.plant().idle = true;
@@ -156,24 +149,22 @@ TEST(QuorumRead, AGatedReplicaConfirmsNoFloorThatWasPassedOnAClonesHistory) {
   world.restart_from("o2", old_disk);
   world.run_for(1s);
 
-  // o3 hears from o1 how far it must come, but gets no span from it.
   world.network.faults.cut.clear();
-  std::optional<Result<PinnedSource>> outcome;
-  world.begin_read("o3", "s01", [&](const auto& pinned) { outcome = pinned; });
-  world.run_for(5ms);
   world.network.isolate("o1");
   world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o3"); };
   world.start_plant("s01", shared);
-  world.run_for(QuorumRead::kReadTimeout + 200ms);
+  world.run_for(World::kReadTimeout + 200ms);
 
   for (const char* name : {"o2", "o3"}) {
     ASSERT_GT(world.office(name).replica("s01")->store().position(), shown);
   }
-  ASSERT_EQ(world.office("o2").replica("s01")->report().state, ReplicaState::gated);
-  EXPECT_THAT(message_of(outcome.value().status()), HasSubstr("o2 is not open"));
+  for (const char* name : {"o2", "o3"}) {
+    EXPECT_EQ(world.office(name).replica("s01")->report().state, ReplicaState::diverged);
+    EXPECT_THAT(message_of(world.read_on(name).status()), HasSubstr("another history"));
+  }
 }
 
-TEST(QuorumRead, ReplicasFillEachOthersHoles) {
+TEST(ReplicaReads, ReplicasFillEachOthersHoles) {
   World world({});
   world.run_for(2s);
   world.network.isolate("o3");
@@ -186,7 +177,7 @@ TEST(QuorumRead, ReplicasFillEachOthersHoles) {
             world.office("o1").replica("s01")->store().applied());
 }
 
-TEST(Gate, AnOldDiskDoesNotJoinAStaleReplicaInAMajority) {
+TEST(ReplicaReads, AnOldDiskDoesNotJoinAStaleReplicaInAMajority) {
   World world({});
   world.run_for(2s);
   const fake::Disk::Image backup = world.machine("o2").disk.image();
@@ -202,32 +193,14 @@ TEST(Gate, AnOldDiskDoesNotJoinAStaleReplicaInAMajority) {
   world.run_for(7s);
   EXPECT_FALSE(world.read_on("o2").ok());
   EXPECT_FALSE(world.read_on("o3").ok());
-  EXPECT_THAT(world.alarm_codes(), Contains("replica_gated"));
+  EXPECT_THAT(world.alarm_codes(), Contains("chain_unreadable"));
 
   world.network.faults.cut.clear();
   ASSERT_TRUE(world.eventually([&] { return world.open_replicas() == 3; }));
   EXPECT_GE(world.read_on("o2").value().snapshot->position(), seen);
 }
 
-TEST(Gate, AGatedReplicaTakesFilesAndAnOverrideOpensIt) {
-  World world({.nodes = 4});  // too few for witnesses
-  world.run_for(2s);
-  world.crash("o1");
-  world.restart("o2");
-  world.run_for(8s);
-  EXPECT_FALSE(world.read().ok());
-  EXPECT_GE(world.office("o2").replica("s01")->store().position() + 6,
-            world.plant().store().position());
-
-  const auto opened = world.outcome_of<Result<std::string>>(
-      [&](const auto& done) { world.office("o4").open_gate("s01", "ada", done); });
-  EXPECT_EQ(opened.value(), "s01 no longer waits on o2");
-  EXPECT_TRUE(world.catches_up());
-
-  EXPECT_TRUE(world.eventually([&] { return world.any().office_audit().size() == 1; }));
-}
-
-TEST(Gate, AChainOpensWhileTheDirectoryHasNoLeader) {
+TEST(ReplicaReads, AChainOpensWhileTwoOtherNodesAreDead) {
   World world({.sources = {"s01", "s02"}});
   world.run_for(3s);
   world.crash("o1");
@@ -237,7 +210,7 @@ TEST(Gate, AChainOpensWhileTheDirectoryHasNoLeader) {
   EXPECT_TRUE(world.catches_up("s02"));
 }
 
-TEST(QuorumRead, SmallOfficesKeepWhatReplicasTheyCan) {
+TEST(ReplicaReads, SmallOfficesKeepWhatReplicasTheyCan) {
   for (const size_t nodes : {1, 3}) {
     World world({.nodes = nodes});
     world.run_for(2s);
@@ -304,7 +277,7 @@ TEST_P(Storm, NoReadGoesBackward) {
   EXPECT_TRUE(world.catches_up());
 }
 
-// Witnesses that are stuck give floors, while the replica that is furthest ahead comes and goes.
+// The replica that is furthest ahead comes and goes.
 TEST_P(Storm, NoReadGoesBackwardAmongFullDisks) {
   World world({.seed = GetParam()});
   ASSERT_TRUE(world.eventually([&] { return world.open_replicas() == 3; }));
@@ -322,7 +295,7 @@ TEST_P(Storm, NoReadGoesBackwardAmongFullDisks) {
       world.run_for(100ms);
     }
   }
-  world.run_for(QuorumRead::kReadTimeout);
+  world.run_for(World::kReadTimeout);
   EXPECT_GT(answered, 20);
 }
 
