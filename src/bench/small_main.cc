@@ -26,7 +26,7 @@ std::string key_of(size_t chain, size_t series) {
   return fmt::format("volts,device=d{},site=p{}", series, chain);
 }
 
-class Office final : public Sources, public Barrier, public Holders {
+class Office final : public Sources, public Holders {
  public:
   Office(size_t chains, SeriesId series) : catalogs_(chains) {
     auto sources = std::make_shared<std::vector<SourceLocation>>();
@@ -34,27 +34,25 @@ class Office final : public Sources, public Barrier, public Holders {
       sources->push_back({fmt::format("{:05}", chain), {{"", std::to_string(chain % kHolders)}}});
       for (SeriesId id = 0; id < series; ++id) catalogs_[chain].add({"", key_of(chain, id), "v"});
     }
-    Points points{sources};
-    for (uint32_t chain = 0; chain < chains; ++chain)
-      points.chains.push_back({chain, (*sources)[chain].replicas.data(), {1, 1, series}});
+    const Points points{sources, std::vector(chains, ShownPoint{.point = {.series = series}})};
     points_ = {std::make_shared<const Points>(points), std::make_shared<const Points>(points)};
   }
 
   uint64_t chains_visited() const { return chains_visited_; }
 
-  std::vector<SourceLocation> locate() const override { return *published(); }
   Locations published() const override { return points_[0]->sources; }
   void pin(const std::string& /*source*/, Callback<Result<PinnedSource>> /*done*/) override {}
 
-  void pass(const WantedSources& /*wanted*/, Callback<Result<PointsPtr>> done) override {
+  void confirm_points(Callback<Result<PointsPtr>> done) override {
     done(points_[monotonic_now() / 20ms % 2]);
   }
-  std::shared_ptr<const PinnedSource> snapshot_at(const ChainAt& /*chain*/) override { return {}; }
 
   Result<TermsReply> terms(const std::string& /*url*/, const TermsRequest& request) override {
     const Catalog& catalog = catalogs_[std::stoul(request.chain.source)];
     return TermsReply{1, catalog.size(), false, terms_of(catalog, 0, catalog.size())};
   }
+
+  std::optional<SurveyFinds> visit_in_memory(const Visit& /*visit*/) override { return {}; }
 
   Result<VisitsReply> visit(const std::string& /*url*/, VisitsRequest request) override {
     VisitsReply reply;
@@ -101,7 +99,7 @@ double heap_mb() { return static_cast<double>(mallinfo2().uordblks + mallinfo2()
 
 void measure(size_t chains, SeriesId series) {
   Office office(chains, series);
-  Surveys surveys(office, office, "");
+  Surveys surveys(office, "");
   SmallStatements small(surveys, office);
   const double heap_before_mb = heap_mb();
   double began_s = cpu_s();

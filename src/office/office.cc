@@ -116,7 +116,7 @@ void Office::tick() {
   door_.tick();
   intake_.tick();
   const std::set<std::string> news = roster_.take_news();
-  publish_readers(false, news);
+  publish_readers(news);
   chain_watch_.note(news);
   if (directory_.is_current()) cold_.tick(replicas_, nodes_);
   directory_.tick();
@@ -151,7 +151,7 @@ void Office::directory_changed() {
   sensors_.adopt(directory().sensors.value);
   // None from the settings alone: a statement takes a list of the same length for the same list.
   if (directory().version > 0) readers_.adopt(directory(), nodes_);
-  publish_readers(true);
+  publish_readers();
   zones_.adopt(directory(), environment_.runtime.now());
   chain_watch_.adopt();
   door_.adopt();
@@ -174,11 +174,20 @@ void Office::close_gates(const NodeName& witness, bool may_have_restarted) {
   if (board_.node().state().is_open) board_.node().doubt_disk();
 }
 
-void Office::publish_readers(bool directory_is_new, const std::set<std::string>& news) {
-  if (readers_.rank(roster_, paths_, pace_.interval_max(directory_.intended()), news) ||
-      directory_is_new) {
-    published_ = std::make_shared<const std::vector<SourceLocation>>(readers_.ranked());
-  }
+void Office::publish_readers(const std::set<std::string>& news) {
+  readers_.rank(roster_, paths_, pace_.interval_max(directory_.intended()), news);
+}
+
+void Office::confirm_points(Callback<Result<PointsPtr>> done) {
+  pass_barrier([this, done = std::move(done)](const Result<board::BoardPtr>& passed) mutable {
+    client_seen_at_ = environment_.runtime.now();
+    if (!passed.ok()) return done(passed.status());
+    roll_call_.confirm(
+        RollCall::Voices::vouched_for,
+        [this, board = *passed, done = std::move(done)](const Status& heard) mutable {
+          heard.ok() ? done(readers_.points_at(board)) : done(heard);
+        });
+  });
 }
 
 // Whether reports in the node's name have long come, and show that it does not hear this one.

@@ -57,13 +57,14 @@ class Office final : public Sources {
     return nodes_.contains(node) ? nodes_.at(node).url : "";
   }
 
-  std::vector<SourceLocation> locate() const override { return *published(); }
-  Locations published() const override { return published_; }
+  std::vector<SourceLocation> locate() const { return *published(); }
+  Locations published() const override { return readers_.published(); }
+  void confirm_points(Callback<Result<PointsPtr>> done) override;
   // From any thread. As OfficeBoard::pass_barrier, for a caller that has checked its token.
   void confirm(OfficeBoard::Done done) {
     board_.pass_barrier(OfficeBoard::Token::checked_before, std::move(done));
   }
-  uint64_t confirm_sources(Callback<Status> done) override {
+  uint64_t confirm_sources(Callback<Status> done) {
     client_seen_at_ = environment_.runtime.now();
     confirm([done = std::move(done)](const auto& board) mutable { done(board.status()); });
     return 0;
@@ -77,8 +78,8 @@ class Office final : public Sources {
   void pin(const std::string& source, Callback<Result<PinnedSource>> done) override;
   // The rows of this node's replica up to exactly that point, or soon `unavailable`.
   void read_at(const std::string& source, const ShownPoint& shown,
-               Callback<Result<PinnedSource>> done);
-  SnapshotPtr peek(const std::string& source) const override;
+               Callback<Result<PinnedSource>> done) override;
+  SnapshotPtr peek(const std::string& source) const;
   const SensorHistory& sensors() const override { return sensors_; }
   const std::vector<AuditEvent>& office_audit() const { return directory().audit; }
   void read_office_audit(Callback<Result<std::vector<AuditEvent>>> done) override;
@@ -124,7 +125,7 @@ class Office final : public Sources {
   void tick();
   void directory_changed();
   void close_gates(const NodeName& witness, bool may_have_restarted);
-  void publish_readers(bool directory_is_new, const std::set<std::string>& news = {});
+  void publish_readers(const std::set<std::string>& news = {});
   bool is_deaf(const NodeName& node);
   void send_report();
   void send_to(const std::set<NodeName>& due);
@@ -151,7 +152,6 @@ class Office final : public Sources {
   ReportParts parts_;
   SensorHistory sensors_;
   Readers readers_;
-  std::atomic<Locations> published_;
   std::function<void(const Directory&)> directory_listener_;
   ReservedRoom room_;
   OfficeBoard board_;

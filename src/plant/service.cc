@@ -25,7 +25,7 @@ Result<std::unique_ptr<PlantService>> PlantService::mount(Host& host) {
   return service;
 }
 
-std::vector<SourceLocation> PlantService::locate() const {
+PointsPtr PlantService::locate() const {
   SourceLocation location{plant_->options().replica.source};
   location.replicas.push_back({host_.name(), plant_->url_of(host_.name())});
   const PeerReports& reports = plant_->replica().reports();
@@ -39,17 +39,20 @@ std::vector<SourceLocation> PlantService::locate() const {
     std::ranges::stable_partition(location.replicas,
                                   [&](const ReplicaAddress& one) { return one.node == peer; });
   }
-  return {location};
+  return std::make_shared<const Points>(
+      Points{std::make_shared<const std::vector<SourceLocation>>(1, location)});
 }
 
-uint64_t PlantService::confirm_sources(Callback<Status> done) {
-  if (plant_->hears_leader()) return Sources::confirm_sources(std::move(done));
-  plant_->refresh_registers(
-      [this, known = tokens_.changes(), done = std::move(done)](const Status& refreshed) mutable {
-        if (!refreshed.ok() || tokens_.changes() == known) return done(refreshed);
-        done(unavailable("{} has just learned that a token was changed; try again", host_.name()));
-      });
-  return 0;
+void PlantService::confirm_points(Callback<Result<PointsPtr>> done) {
+  host_.environment().runtime.dispatch([this, done = std::move(done)]() mutable {
+    if (plant_->hears_leader()) return done(locate());
+    plant_->refresh_registers([this, known = tokens_.changes(),
+                               done = std::move(done)](const Status& refreshed) mutable {
+      if (!refreshed.ok()) return done(refreshed);
+      if (tokens_.changes() == known) return done(locate());
+      done(unavailable("{} has just learned that a token was changed; try again", host_.name()));
+    });
+  });
 }
 
 void PlantService::pin(const std::string& source, Callback<Result<PinnedSource>> done) {

@@ -12,14 +12,15 @@ class PlantService final : public Sources {
   // Recovers the node's data and mounts its routes. It starts with `host.run()`.
   static Result<std::unique_ptr<PlantService>> mount(Host& host);
 
-  std::vector<SourceLocation> locate() const override;
   // The one source is always known. This fails if the statement's token may have been revoked.
-  uint64_t confirm_sources(Callback<Status> done) override;
+  void confirm_points(Callback<Result<PointsPtr>> done) override;
   void pin(const std::string& source, Callback<Result<PinnedSource>> done) override;
 
  private:
   PlantService(Host& host, std::unique_ptr<Plant> plant)
       : host_(host), plant_(std::move(plant)), tokens_(host, *plant_) {}
+
+  PointsPtr locate() const;
 
   Host& host_;
   std::unique_ptr<Plant> plant_;

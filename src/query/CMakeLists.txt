@@ -1,2 +1,2 @@
 find_library(libcsv csv REQUIRED)
-weir_module(query weir_store weir_net ${libcsv})
+weir_module(query weir_board weir_store weir_net ${libcsv})

@@ -6,6 +6,7 @@ namespace weir {
 
 void PinsRequest::aim(PinRequest& request, const Source& source) const {
   request.source = source.name;
+  request.point = source.point;
   if (!common.early_scan) request.early_scan = source.early_scan;
   if (!request.names) return;
   request.names->catalog_id = source.catalog_id;
@@ -14,12 +15,6 @@ void PinsRequest::aim(PinRequest& request, const Source& source) const {
 
 SensorsVersion sensors_of(const std::vector<SourceLocation>& sources) {
   return sources.empty() ? kNoSensors : sources.front().sensors.value_or(kNoSensors);
-}
-
-// Sources are only ever added.
-bool lists_the_same(const std::vector<SourceLocation>& one,
-                    const std::vector<SourceLocation>& other) {
-  return one.size() == other.size() && sensors_of(one) == sensors_of(other);
 }
 
 // The catalog may declare the field of a quality, which a scope then includes.

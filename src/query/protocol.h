@@ -32,6 +32,7 @@ struct OtherSource {
   bool has_breaks = false;
   std::optional<int64_t> delivered_ns;  // as in SourceStanding. Release 0.4.0 does not say
   std::optional<int64_t> complete_ns;   // as in ScanRequest
+  std::optional<ShownPoint> point;      // the statement's
 };
 
 // Answered by a `data` frame for each page, and an empty `end`.
@@ -133,6 +134,8 @@ struct PinRequest {
   // then not leased, and needs no release.
   bool is_only_scan = false;
   WorkerId tether;  // that connection's
+  // The statement's. Without one, the replica confirms the pin by itself (Sources::pin).
+  std::optional<ShownPoint> point;
 };
 
 struct PinReply {
@@ -145,8 +148,8 @@ struct PinReply {
   uint64_t erasure = 0;     // as Snapshot::erasure
   uint64_t catalog_id = 0;  // as in Names
   Names names;
-  std::vector<SeriesId> scanned;    // by the early scan
-  DirectoryStates directories;      // as in PinnedSource
+  std::vector<SeriesId> scanned;  // by the early scan
+  wire::Retired<std::string> directories;
   uint64_t history = 0;             // differs if `position` was reached by another way
   SeriesId absent_count = 0;        // of the ids below `series_count`
   std::vector<uint32_t> rule_sets;  // as Snapshot::rule_sets
@@ -159,6 +162,7 @@ struct PinsRequest {
     uint64_t catalog_id = 0;  // these two as in NamesWanted
     SeriesId known = 0;
     std::optional<ScanRequest> early_scan;  // counts unless `common` has one
+    std::optional<ShownPoint> point;
   };
 
   // Turns `common`, or what this has made of it before, into the request for that source.
@@ -170,54 +174,32 @@ struct PinsRequest {
 
 struct PinsReply {
   struct Pin {
-    uint32_t source = 0;             // its index in the request
-    PinReply reply;                  // without `directories`
+    uint32_t source = 0;  // its index in the request
+    PinReply reply;
     bool has_names = false;          // if they are many, they must be asked for
     std::vector<std::string> pages;  // all of the early scan, which is left out unless it is short
   };
 
   std::vector<Pin> pins;  // those that succeeded
-  DirectoryStates directories;
 };
 
 // Surveys (points/survey.h), which only an office conducts, use the records up to TermsReply.
 
-// From a worker to its own node: `statement` for every source. It must want names, and have the
-// statement's only scan. Answered by an `end` with a SurveyAnswer.
+// Sorted. Nothing stands for all sources.
+using WantedSources = std::optional<std::vector<std::string>>;
+
+// From a worker to its own node. The statement must want names by a match that is indexed. An early
+// scan must be its only one; without that, every source that may match is `left`. Answered by an
+// `end` with a SurveyAnswer, whose indexes are into `sources` if those are given.
 struct JoinSurveyRequest {
   PinRequest statement;
-};
-
-// Tells a chain's holder which point a statement has.
-using PointTicket = uint64_t;
-
-// Of a source that is not live, withholds its time, or has a break.
-struct SourceTrouble {
-  SourceStatus status;
-  bool has_breaks = false;
-};
-
-// What a statement knows of a chain before it visits it.
-struct ChainPoint {
-  PointTicket ticket = 0;  // none if the chain cannot be read
-  uint64_t catalog_id = 0;
-  SeriesId series_count = 0;
-  std::optional<SourceTrouble> trouble;
-};
-
-// Answered by an `end` with a PointsReply.
-struct PointsRequest {
-  std::vector<std::string> sources;
-};
-
-struct PointsReply {
-  std::vector<ChainPoint> points;  // of each source in the request
-  DirectoryStates directories;
+  WantedSources sources;
+  uint64_t points_number = 0;  // as Surveys::lend gave it
 };
 
 struct ChainAt {
   std::string source;
-  PointTicket ticket = 0;
+  ShownPoint point;
 };
 
 // One statement at one holder.
@@ -236,23 +218,17 @@ struct VisitsRequest {
 struct SurveyFinds {
   std::vector<PinsReply::Pin> pins;  // with all names and pages, and without a lease
   std::vector<uint32_t> left;        // for a worker to pin
+  std::vector<uint32_t> unread;      // by this replica at that point, though another may
 };
 
 struct VisitsReply {
   std::vector<SurveyFinds> finds;  // of each visit, with indexes into its chains
 };
 
-struct TroubledSource {
-  uint32_t source = 0;
-  SourceTrouble trouble;
-};
-
 // Its indexes are into all sources that the node knows, and rise.
 struct SurveyAnswer {
-  uint32_t source_count = 0;
   SurveyFinds finds;
   std::vector<TroubledSource> troubled;  // among the rest
-  DirectoryStates directories;
 };
 
 // For the index of names (names/chain_index.h). Answered by an `end` with a TermsReply.
@@ -271,9 +247,6 @@ struct TermsReply {
 
 // The sensor catalog that is in force with this list.
 SensorsVersion sensors_of(const std::vector<SourceLocation>& sources);
-// Whether two lists of one node have the same sources and sensor catalog.
-bool lists_the_same(const std::vector<SourceLocation>& one,
-                    const std::vector<SourceLocation>& other);
 // Whether a scan of this kind must name the sensor catalog.
 bool needs_sensors(const ScanKind& kind, const TokenScope& scope);
 
@@ -322,9 +295,8 @@ struct ReleaseRequest {
   std::vector<LeaseId> leases;
 };
 
-using ReplicaRequest =
-    std::variant<PinRequest, ScanRequest, AuditRequest, ReleaseRequest, NamesRequest, StrideRequest,
-                 PinsRequest, LinksRequest, JoinSurveyRequest, PointsRequest, ExtentRequest,
-                 VisitsRequest, TermsRequest>;
+using ReplicaRequest = std::variant<PinRequest, ScanRequest, AuditRequest, ReleaseRequest,
+                                    NamesRequest, StrideRequest, PinsRequest, LinksRequest,
+                                    JoinSurveyRequest, VisitsRequest, ExtentRequest, TermsRequest>;
 
 }  // namespace weir

@@ -1,8 +1,6 @@
 // What a plant or an office node offers to SQL.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <map>
 #include <memory>
 #include <optional>
@@ -23,22 +21,25 @@ namespace weir {
 class SensorHistory;
 class Snapshot;
 
+// How likely a replica is to answer soon, beside the others of its source.
+enum class Fitness : uint8_t { best, worse, down };
+
 // A node that holds a source, and where its scan service listens.
 struct ReplicaAddress {
   NodeName node;
   std::string url;  // its peer port
+  Fitness fitness = Fitness::best;
 
   bool operator==(const ReplicaAddress&) const = default;
 };
 
 struct SourceLocation {
   std::string source;
-  std::vector<ReplicaAddress> replicas;  // those believed to be up come first
+  std::vector<ReplicaAddress> replicas;  // the fittest come first
   // The sensor catalog in force, which is one for all sources. A plant has none.
   std::optional<SensorsVersion> sensors;
   wire::Retired<Position> unforked_through;
-  // Most have been silent for so long that a statement must not keep its worker to wait for them.
-  bool lacks_replicas = false;
+  wire::Retired<bool> lacks_replicas;
 
   bool operator==(const SourceLocation&) const = default;
 };
@@ -79,6 +80,9 @@ struct ShownPoint {
   bool operator==(const ShownPoint&) const = default;
 };
 
+// `unavailable` if no replica can read the source there.
+Status check_is_shown(const std::string& source, const ShownPoint& point);
+
 // What an office node said of its copy of the directory (office/cluster/roll_call.h).
 struct DirectoryState {
   uint64_t version = 0;
@@ -93,44 +97,50 @@ struct PinnedSource {
   DirectoryStates directories;               // of the replicas that took part, since the pin began
 };
 
-// Every method but `published` runs on the loop.
+// Of a source that is not live, withholds its time, or has a break.
+struct SourceTrouble {
+  SourceStatus status;
+  bool has_breaks = false;
+};
+
+struct TroubledSource {
+  uint32_t source = 0;  // an index
+  SourceTrouble trouble;
+};
+
+// What a statement gets at the barrier. It has each source and sensor catalog that any read had
+// shown when the statement came. No such read had gone beyond these points, and no read that begins
+// from now on ends before them.
+struct Points {
+  Locations sources;
+  // Of each source. A plant has none, since each pin there confirms itself.
+  std::vector<ShownPoint> shown;
+  std::vector<TroubledSource> troubled;  // as their replicas last reported; in order
+};
+using PointsPtr = std::shared_ptr<const Points>;
+
+// The methods run on the loop, unless they say otherwise.
 class Sources {
  public:
-  // Several round trips in an office's network, and all that a paused peer adds to a pin.
-  static constexpr Duration kHurryEvery = 2ms;
-  static constexpr int kHurriesMax = 12;
-
   virtual ~Sources() = default;
 
-  // Every enrolled source, sorted by name. Called for each query, so it must be cheap.
-  virtual std::vector<SourceLocation> locate() const = 0;
-  // From any thread: what `locate` would give, as one object for as long as that stays the same.
-  // Null if only the loop can tell.
+  // Once for each statement, from any thread that holds no lock which a task takes. `done` runs on
+  // any thread, and must be brief. By then this node also knows of each revocation that had ended.
+  // The same points come as one object for as long as they last.
+  virtual void confirm_points(Callback<Result<PointsPtr>> done) = 0;
+  // From any thread: every enrolled source as far as this node knows, sorted by name. Null at a
+  // plant.
   virtual Locations published() const { return {}; }
 
-  // Succeeds once `locate` is known to list every source that had rows when this was called.
-  // Gives a number for `hurry_confirmation`, which must follow once the statement has pinned.
-  virtual uint64_t confirm_sources(Callback<Status> done) {
-    done(ok());
-    return 0;
-  }
-
-  // Pins this node's copy of `source`, no shorter than any read that finished before this call:
-  // at the office by a confirmed majority read, at a plant by waiting for a new boundary. Gives
-  // `unavailable` at once if this node cannot, so that the query can try another replica.
+  // Pins this node's copy of `source` for a reader that has no point, no shorter than any read that
+  // had ended before this call. A plant waits for a new boundary, and an office passes the barrier.
+  // Gives `unavailable` at once if this node cannot, so that the reader can try another replica.
   virtual void pin(const std::string& source, Callback<Result<PinnedSource>> done) = 0;
-
-  // Runs `act`, and lets the pins that it begins or hurries share their messages.
-  virtual void together(absl::FunctionRef<void()> act) { act(); }
-
-  // Whoever waits for `confirm_sources` or `pin` calls these each kHurryEvery, at most kHurriesMax
-  // times. The node then asks more peers, which it would otherwise do only at its next tick.
-  // The nodes in `heard`, which have spoken since the statement began, need not be asked.
-  virtual void hurry_confirmation(uint64_t /*number*/, const DirectoryStates& /*heard*/) {}
-  virtual void hurry_pin(const std::string& /*source*/) {}
-
-  // What `pin` would probably give, or null. It is not confirmed, and serves only to get ahead.
-  virtual std::shared_ptr<const Snapshot> peek(const std::string& /*source*/) const { return {}; }
+  // The same, exactly at that point, and without asking any other node.
+  virtual void read_at(const std::string& /*source*/, const ShownPoint& /*point*/,
+                       Callback<Result<PinnedSource>> done) {
+    done(invalid("only an office reads at a point"));
+  }
 
   // From any thread. It has each version that `locate` has named.
   virtual const SensorHistory& sensors() const;
@@ -140,5 +150,8 @@ class Sources {
     done(std::vector<AuditEvent>());
   }
 };
+
+// Blocks.
+Result<PointsPtr> confirm_points(Sources& sources);
 
 }  // namespace weir

@@ -56,11 +56,15 @@ class Holding {
   test_store::Node node_{world_, "a"};
 };
 
-// Answers for any source with the one snapshot.
+inline ShownPoint point_of(const Snapshot& snapshot) {
+  return {.point = {snapshot.position(), snapshot.last().hash, snapshot.registered()}};
+}
+
+// Answers for any source with the one snapshot, or with an earlier point of it.
 class Replica final : public Sources {
  public:
   static constexpr const char* kSecret = "secret";
-  // Stands for the replica itself, in a list that it publishes.
+  // Stands for the replica itself, in the points of its surveys.
   static constexpr const char* kOwnUrl = "here";
 
   explicit Replica(SnapshotPtr snapshot) : snapshot_(std::move(snapshot)) {
@@ -76,25 +80,27 @@ class Replica final : public Sources {
   uint64_t names_given() const { return service_.names_given(); }
   Surveys& surveys() { return service_.surveys(); }
   void show(SnapshotPtr snapshot) { snapshot_ = std::move(snapshot); }
-  void publish(std::vector<SourceLocation> sources) {
-    published_ = std::make_shared<const std::vector<SourceLocation>>(std::move(sources));
-  }
   void crash() { http_.reset(); }
 
-  std::vector<SourceLocation> locate() const override { return {}; }
-  Locations published() const override { return published_; }
-  void pin(const std::string&, Callback<Result<PinnedSource>> done) override {
+  void confirm_points(Callback<Result<PointsPtr>> done) override {
+    done(unavailable("it has no barrier"));
+  }
+  void pin(const std::string& source, Callback<Result<PinnedSource>> done) override {
+    read_at(source, point_of(*snapshot_.load()), std::move(done));
+  }
+  void read_at(const std::string& /*source*/, const ShownPoint& shown,
+               Callback<Result<PinnedSource>> done) override {
     ++pin_count;
     std::this_thread::sleep_for(slowness.load());
     if (gated) return done(unavailable("gated"));
-    const SnapshotPtr snapshot = snapshot_;
-    done(PinnedSource{{.state = state.load(), .complete_through_ns = snapshot->last().wall_ns},
-                      snapshot});
+    Result<SnapshotPtr> snapshot = snapshot_.load();
+    if ((*snapshot)->position() != shown.point.position)
+      snapshot = (*snapshot)->rewound(shown.point.position, shown.point.series);
+    if (!snapshot.ok()) return done(unavailable("it is behind"));
+    done(PinnedSource{{.state = state.load(), .complete_through_ns = (*snapshot)->last().wall_ns},
+                      *snapshot});
   }
 
-  SnapshotPtr peek(const std::string&) const override { return guess ? guess : snapshot_.load(); }
-
-  SnapshotPtr guess;  // what `peek` gives, if not the snapshot itself
   std::atomic<const char*> state = "live";
   std::atomic<bool> gated = false;
   std::atomic<Duration> slowness{};
@@ -102,7 +108,6 @@ class Replica final : public Sources {
 
  private:
   std::atomic<SnapshotPtr> snapshot_;
-  std::atomic<Locations> published_;
   ThreadRuntime runtime_;
   std::unique_ptr<HttpServer> http_ = std::make_unique<HttpServer>([](const std::string& token) {
     return token == kSecret ? std::optional(Principal{"peer", Role::admin}) : std::nullopt;

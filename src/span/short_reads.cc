@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kSeriesOfBlockMax = 16;
 constexpr size_t kEntryBytes = 400;  // with the list, the table and five allocations
 
-thread_local SeriesCache* cache_of_thread = nullptr;
+thread_local ShortReads* of_thread = nullptr;
 
 size_t bytes_of(const Rows& rows) {
   constexpr size_t kRowBytes = 21;
@@ -62,8 +62,18 @@ Status SeriesCache::decode(const Span& span, const BlockInfo& block, const Colum
   return ok();
 }
 
-ShortReads::ShortReads(SeriesCache& cache) : before_(std::exchange(cache_of_thread, &cache)) {}
-ShortReads::~ShortReads() { cache_of_thread = before_; }
-SeriesCache* ShortReads::cache() { return cache_of_thread; }
+ShortReads::ShortReads(SeriesCache& cache, Reach reach)
+    : cache_(cache), reach_(reach), before_(std::exchange(of_thread, this)) {}
+ShortReads::~ShortReads() { of_thread = before_; }
+
+SeriesCache* ShortReads::cache() { return of_thread != nullptr ? &of_thread->cache_ : nullptr; }
+
+Status ShortReads::check_disk_is_in_reach() {
+  if (of_thread == nullptr || of_thread->reach_ == Reach::disk) return ok();
+  of_thread->fell_short_ = true;
+  return unavailable("the scan needs the disk");
+}
+
+bool ShortReads::has_refused() { return of_thread != nullptr && of_thread->fell_short_; }
 
 }  // namespace weir

@@ -34,15 +34,28 @@ class SeriesCache {
 // wait for the cold store.
 class ShortReads {
  public:
-  explicit ShortReads(SeriesCache& cache);
+  enum class Reach : uint8_t { disk, memory };
+
+  explicit ShortReads(SeriesCache& cache, Reach reach = Reach::disk);
   ShortReads(const ShortReads&) = delete;
   ~ShortReads();
 
+  // Whether a scan has wanted more than its reach. What it gave must then be thrown away.
+  bool fell_short() const { return fell_short_; }
+
   // Null unless this thread has one.
   static SeriesCache* cache();
+  // Call it before a read of a file. It is `unavailable` if this thread must stay in memory, as
+  // one must that could not otherwise leave a hung disk.
+  static Status check_disk_is_in_reach();
+  // Whether that has failed, so that a failed read says nothing about its file.
+  static bool has_refused();
 
  private:
-  SeriesCache* const before_;
+  SeriesCache& cache_;
+  const Reach reach_;
+  bool fell_short_ = false;
+  ShortReads* const before_;
 };
 
 }  // namespace weir

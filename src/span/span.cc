@@ -5,6 +5,7 @@
 #include "base/wire.h"
 #include "span/audit.h"
 #include "span/chapters.h"
+#include "span/short_reads.h"
 
 namespace weir {
 
@@ -103,6 +104,7 @@ Result<std::string_view> Span::view(uint64_t offset, size_t size, std::string& b
     return corrupt("{} bytes at offset {} lie outside a span of {}", size, offset, size_bytes());
   }
   if (bytes_) return std::string_view(*bytes_).substr(offset, size);
+  WEIR_TRY(ShortReads::check_disk_is_in_reach());
   buffer.resize(size);
   WEIR_TRY(file_->read_into(offset, buffer.data(), size));
   return std::string_view(buffer);

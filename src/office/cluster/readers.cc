@@ -2,16 +2,16 @@
 
 #include <algorithm>
 
+#include "office/cluster/chain_report.h"
+
 namespace weir::office {
 namespace {
-
-constexpr Duration kLostAfter = 5s;
 
 // Least for a replica that can answer soonest: open, lately heard from, without a gap, and quick.
 auto handicap(const Roster& roster, const PathWatch& paths, const NodeName& node,
               const std::string& source, Duration late) {
   const ReplicaReport* report = roster.replica_on(node, source);
-  return std::tuple(report == nullptr || report->state != ReplicaState::open,
+  return std::tuple(!roster.is_up(node), report == nullptr || report->state != ReplicaState::open,
                     roster.silent_for(node) >= late,
                     report == nullptr || report->chain.state != ChainState::live,
                     report == nullptr || report->copies_later,
@@ -63,78 +63,119 @@ class FirstReaders {
 }  // namespace
 
 void Readers::adopt(const Directory& directory, const std::map<NodeName, NodeRecord>& nodes) {
-  preferred_.clear();
+  chains_.clear();
+  ranked_.clear();
   // The shares ignore health, so that one chain's trouble moves no other's reads.
   const FirstReaders first(directory);
   for (const auto& [source, record] : directory.sources) {
-    std::vector<ReplicaAddress>& replicas =
-        preferred_
-            .emplace_back(SourceLocation{.source = source,
-                                         .sensors = newest_version(directory.sensors.value)})
-            .replicas;
+    SourceLocation location{.source = source, .sensors = newest_version(directory.sensors.value)};
+    std::vector<ReplicaAddress>& replicas = location.replicas;
     for (const NodeName& node : record.placement.replicas) {
       replicas.insert(first.is_first(node, record.placement) ? replicas.begin() : replicas.end(),
                       {node, nodes.at(node).url});
     }
+    chains_.push_back(
+        {ranked_.emplace_back(std::move(location)), !record.breaks.empty(), record.retirement});
   }
-  ranked_ = preferred_;
+  is_published_ = false;
   node_faults_.clear();
   // No node is in this state, so all chains are ranked next.
-  for (const auto& [node, record] : nodes) node_faults_[node] = {true, true, true, true, true};
+  for (const auto& [node, record] : nodes) node_faults_[node] = {true, true, true, true};
 }
 
-bool Readers::lacks_replicas(const std::string& source) const {
-  const auto chain = std::ranges::lower_bound(ranked_, source, {}, &SourceLocation::source);
-  return chain != ranked_.end() && chain->source == source && chain->lacks_replicas;
-}
-
-bool Readers::rank_chain(size_t chain, const Roster& roster, const PathWatch& paths,
+void Readers::rank_chain(size_t index, const Roster& roster, const PathWatch& paths,
                          Duration late) {
-  const SourceLocation& preferred = preferred_[chain];
+  Chain& chain = chains_[index];
+  const SourceLocation& preferred = chain.preferred;
   std::vector<std::pair<decltype(handicap(roster, paths, {}, {}, late)), const ReplicaAddress*>>
       order;
   order.reserve(preferred.replicas.size());
   for (const ReplicaAddress& replica : preferred.replicas) {
     order.emplace_back(handicap(roster, paths, replica.node, preferred.source, late), &replica);
   }
-  const size_t lost = std::ranges::count_if(preferred.replicas, [&](const ReplicaAddress& replica) {
-    return roster.silent_for(replica.node) >= kLostAfter;
-  });
-  const bool lacks = 2 * lost > preferred.replicas.size();
-  bool changed = std::exchange(ranked_[chain].lacks_replicas, lacks) != lacks;
   std::ranges::sort(order);  // equal handicaps keep their order, which is that of the pointers
-  for (size_t place = 0; place < order.size(); ++place) {
-    ReplicaAddress& shown = ranked_[chain].replicas[place];
-    if (shown.node == order[place].second->node) continue;
-    shown = *order[place].second;
-    changed = true;
+  for (size_t place = 0; const auto& [faults, replica] : order) {
+    const Fitness fitness = std::get<0>(faults)             ? Fitness::down
+                            : faults == order.front().first ? Fitness::best
+                                                            : Fitness::worse;
+    ReplicaAddress& shown = ranked_[index].replicas[place++];
+    if (shown.node == replica->node && shown.fitness == fitness) continue;
+    shown = {replica->node, replica->url, fitness};
+    is_published_ = false;
   }
-  return changed;
+
+  Condition condition{.state = ChainState::silent};
+  if (const ReplicaReport* report =
+          order.empty() ? nullptr
+                        : roster.replica_on(order.front().second->node, preferred.source)) {
+    condition.state = report->chain.state;
+    if (condition.state != ChainState::live) condition.newest = report->chain.newest;
+    if (report->withheld) {
+      condition.taken_back_ns = report->withheld->through_ns;
+      condition.doubt = report->withheld->doubt;
+    }
+  }
+  if (std::exchange(chain.condition, condition) != condition) points_.reset();
 }
 
-bool Readers::rank(const Roster& roster, const PathWatch& paths, Duration report_interval,
+void Readers::rank(const Roster& roster, const PathWatch& paths, Duration report_interval,
                    const std::set<std::string>& news) {
   const Duration late = report_interval + 2 * Roster::kReportEvery;
   bool ranks_all = false;
   for (auto& [node, known] : node_faults_) {
     const NodeReport* report = roster.report_of(node);
-    const Duration silence = roster.silent_for(node);
     const std::array faults{report == nullptr, report != nullptr && report->disk_is_slow,
-                            silence >= late, silence >= kLostAfter, paths.is_slow(node)};
+                            roster.silent_for(node) >= late, paths.is_slow(node)};
     ranks_all |= std::exchange(known, faults) != faults;
   }
-  bool changed = false;
   if (ranks_all) {
-    for (size_t chain = 0; chain < preferred_.size(); ++chain)
-      changed |= rank_chain(chain, roster, paths, late);
-    return changed;
+    for (size_t chain = 0; chain < chains_.size(); ++chain) rank_chain(chain, roster, paths, late);
+  } else {
+    for (const std::string& source : news) {
+      const auto chain = std::ranges::lower_bound(ranked_, source, {}, &SourceLocation::source);
+      if (chain != ranked_.end()) rank_chain(chain - ranked_.begin(), roster, paths, late);
+    }
   }
-  for (const std::string& source : news) {
-    const auto chain = std::ranges::lower_bound(preferred_, source, {}, &SourceLocation::source);
-    if (chain != preferred_.end())
-      changed |= rank_chain(chain - preferred_.begin(), roster, paths, late);
+  if (std::exchange(is_published_, true)) return;
+  published_ = std::make_shared<const std::vector<SourceLocation>>(ranked_);
+  points_.reset();
+}
+
+std::optional<SourceTrouble> Readers::trouble_of(const Chain& chain, const board::Point& point) {
+  const auto& [state, newest, taken_back_ns, doubt] = chain.condition;
+  if (state == ChainState::live && !taken_back_ns && !chain.has_breaks) return {};
+  const bool is_retired = is_in_force(chain.retirement, name_of(state), point.position, newest);
+  return SourceTrouble{{.state = std::string(name_of(is_retired ? ChainState::retired : state)),
+                        .newest = std::max(newest, point.position),
+                        // Only a replica knows how much of a withheld time is certain.
+                        .complete_through_ns = taken_back_ns ? std::nullopt : point.through_ns,
+                        .taken_back_ns = taken_back_ns,
+                        .doubt = doubt},
+                       chain.has_breaks};
+}
+
+PointsPtr Readers::points_at(const board::BoardPtr& board) {
+  if (points_ != nullptr && board_ == board) return points_;
+  Points points{published()};
+  points.shown.reserve(chains_.size());
+  const board::Chains& all = board->chains;
+  for (Chain& chain : chains_) {
+    const std::string& source = chain.preferred.source;
+    if (chain.place >= all.size() || all[chain.place].name != source)
+      chain.place = all.place_of(source).value_or(all.size());
+    const auto index = static_cast<uint32_t>(points.shown.size());
+    ShownPoint& shown = points.shown.emplace_back(
+        ShownPoint{.standing = board::Standing::inherited, .directory = board->directory->version});
+    if (chain.place < all.size()) {
+      shown.ruling = all[chain.place].ruling;
+      shown.point = all[chain.place].point;
+      shown.standing = all[chain.place].standing;
+    }
+    if (auto trouble = trouble_of(chain, shown.point))
+      points.troubled.push_back({index, *std::move(trouble)});
   }
-  return changed;
+  board_ = board;
+  return points_ = std::make_shared<const Points>(std::move(points));
 }
 
 }  // namespace weir::office

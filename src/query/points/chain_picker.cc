@@ -10,32 +10,45 @@ constexpr Duration kFetchPause = 200ms;
 
 }  // namespace
 
+void ChainPicker::number(const Locations& sources) {
+  numbered_ = sources;
+  in_order_.clear();
+  std::vector<uint32_t> by_number(coverage_.size() + sources->size(), UINT32_MAX);
+  for (const SourceLocation& location : *sources) {
+    const Coverage fresh{.number = static_cast<ChainIndex::Chain>(coverage_.size())};
+    Coverage& coverage = coverage_.try_emplace(location.source, fresh).first->second;
+    by_number[coverage.number] = in_order_.size();
+    in_order_.push_back(&coverage);
+  }
+  by_number_ = std::make_shared<const std::vector<uint32_t>>(std::move(by_number));
+}
+
 auto ChainPicker::look_at(const PointsPtr& points) -> std::shared_ptr<const Outlook> {
   const std::scoped_lock lock(mutex_);
-  if (last_ != nullptr && last_->points == points) return last_;
-  auto outlook = std::make_shared<Outlook>(Outlook{points});
-  outlook->by_number.resize(coverage_.size() + points->chains.size(), UINT32_MAX);
-  for (uint32_t place = 0; place < points->chains.size(); ++place) {
-    const Points::Chain& chain = points->chains[place];
-    const Coverage fresh{.number = static_cast<ChainIndex::Chain>(coverage_.size())};
-    Coverage& coverage =
-        coverage_.try_emplace((*points->sources)[chain.source].source, fresh).first->second;
-    outlook->by_number[coverage.number] = place;
-    if (chain.point.trouble) outlook->troubled.push_back(place);
-    const SeriesId covered =
-        coverage.catalog_id == chain.point.catalog_id ? coverage.series_count : 0;
-    if (chain.holder != nullptr && chain.point.series_count <= covered) continue;
-    outlook->uncovered.push_back(place);
-    if (chain.holder != nullptr) fetch_later(*points, chain, coverage);
+  if (last_ != nullptr && last_->points == points &&
+      (last_->uncovered.empty() || monotonic_now() < look_again_at_))
+    return last_;
+  look_again_at_ = monotonic_now() + kFetchPause;
+  if (numbered_ != points->sources) number(points->sources);
+  auto outlook = std::make_shared<Outlook>(Outlook{.points = points, .by_number = by_number_});
+  for (uint32_t chain = 0; chain < points->shown.size(); ++chain) {
+    const ShownPoint& shown = points->shown[chain];
+    Coverage& coverage = *in_order_[chain];
+    if (shown.standing != board::Standing::inherited && shown.ruling == coverage.ruling &&
+        shown.point.series <= coverage.series)
+      continue;
+    outlook->uncovered.push_back(chain);
+    if (shown.standing == board::Standing::shown) fetch_later((*numbered_)[chain], shown, coverage);
   }
   return last_ = std::move(outlook);
 }
 
 std::vector<uint32_t> ChainPicker::pick(const Outlook& outlook, const NameMatch& match) const {
+  const std::vector<uint32_t>& by_number = *outlook.by_number;
   std::vector<uint32_t> picked = outlook.uncovered;
   for (const ChainIndex::Chain number : index_.find(match)) {
-    if (number < outlook.by_number.size() && outlook.by_number[number] != UINT32_MAX)
-      picked.push_back(outlook.by_number[number]);
+    if (number < by_number.size() && by_number[number] != UINT32_MAX)
+      picked.push_back(by_number[number]);
   }
   std::ranges::sort(picked);
   picked.erase(std::ranges::unique(picked).begin(), picked.end());
@@ -43,14 +56,16 @@ std::vector<uint32_t> ChainPicker::pick(const Outlook& outlook, const NameMatch&
 }
 
 // Each holder has a lane, so that a silent one delays only its own chains.
-void ChainPicker::fetch_later(const Points& points, const Points::Chain& chain,
+void ChainPicker::fetch_later(const SourceLocation& location, const ShownPoint& point,
                               Coverage& coverage) {
-  if (index_.is_full() || monotonic_now() < coverage.next_fetch_at) return;
+  if (coverage.next_fetch_at == Duration::max() || index_.is_full() || location.replicas.empty() ||
+      monotonic_now() < coverage.next_fetch_at)
+    return;
   coverage.next_fetch_at = Duration::max();
-  TermsRequest request{{(*points.sources)[chain.source].source, chain.point.ticket},
-                       coverage.catalog_id,
-                       coverage.series_count};
-  const std::string& url = chain.holder->url;
+  // A ruling may give the same ids to other names.
+  if (point.ruling != coverage.ruling) coverage.known = 0;
+  TermsRequest request{{location.source, point}, coverage.catalog_id, coverage.known};
+  const std::string& url = location.replicas[coverage.failures % location.replicas.size()].url;
   threads_.run({fmt::format("{:15}{}", "names", url), Priority::query},
                [this, url, request = std::move(request), &coverage]() mutable {
                  fetch(url, std::move(request), coverage);
@@ -58,19 +73,25 @@ void ChainPicker::fetch_later(const Points& points, const Points::Chain& chain,
 }
 
 void ChainPicker::fetch(const std::string& url, TermsRequest request, Coverage& coverage) {
-  for (bool has_more = true; has_more && !index_.is_full();) {
+  bool is_whole = false;
+  while (!is_whole && !index_.is_full()) {
     const Result<TermsReply> reply = fetch_(url, request);
     if (!reply.ok()) break;
     // The terms come first: whoever finds a series covered must then find its terms.
     index_.add(coverage.number, reply->terms);
-    const std::scoped_lock lock(mutex_);
-    coverage.catalog_id = request.catalog_id = reply->catalog_id;
-    coverage.series_count = request.known = reply->series_count;
-    last_.reset();
-    has_more = reply->has_more;
+    request.catalog_id = reply->catalog_id;
+    request.known = reply->series_count;
+    is_whole = !reply->has_more;
   }
   const std::scoped_lock lock(mutex_);
+  coverage.catalog_id = request.catalog_id;
+  coverage.known = request.known;
+  if (std::exchange(coverage.ruling, request.chain.point.ruling) != coverage.ruling)
+    coverage.series = 0;
+  if (is_whole) coverage.series = std::max(coverage.series, request.chain.point.point.series);
+  coverage.failures = is_whole ? 0 : coverage.failures + 1;
   coverage.next_fetch_at = monotonic_now() + kFetchPause;
+  last_.reset();
 }
 
 }  // namespace weir

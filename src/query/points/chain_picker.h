@@ -9,11 +9,11 @@
 
 #include "base/lane_pool.h"
 #include "query/names/chain_index.h"
-#include "query/points/barrier.h"
+#include "query/protocol.h"
 
 namespace weir {
 
-// Thread-safe. Chains are given as indexes into Points::chains.
+// Thread-safe. Chains are given as indexes into Points::sources.
 class ChainPicker {
  public:
   // Blocks.
@@ -22,9 +22,9 @@ class ChainPicker {
   // What is worked out once for all statements that have the same points.
   struct Outlook {
     PointsPtr points;
-    std::vector<uint32_t> uncovered;  // by the index, or without a point
-    std::vector<uint32_t> troubled;
-    std::vector<uint32_t> by_number;  // as in the index; beyond `chains` for one that they lack
+    std::vector<uint32_t> uncovered;  // by the index, or without a known point
+    // Each chain's index, by its number in the index of names. UINT32_MAX if the points lack it.
+    std::shared_ptr<const std::vector<uint32_t>> by_number;
   };
 
   explicit ChainPicker(FetchTerms fetch, size_t terms_max = ChainIndex::kTermsMax)
@@ -37,19 +37,29 @@ class ChainPicker {
  private:
   struct Coverage {
     ChainIndex::Chain number = 0;
+    // It has all the names of a point with these two.
+    uint64_t ruling = 0;
+    uint64_t series = 0;
+    // Where the last fetch has ended. After a lineage break, each replica has a catalog of its own.
     uint64_t catalog_id = 0;
-    SeriesId series_count = 0;  // of that catalog
-    Duration next_fetch_at{};   // the maximum while one is under way
+    SeriesId known = 0;
+    Duration next_fetch_at{};  // the maximum while one is under way
+    size_t failures = 0;       // in a row. Each turns to the next replica
   };
 
-  void fetch_later(const Points& points, const Points::Chain& chain, Coverage& coverage);
+  void number(const Locations& sources);
+  void fetch_later(const SourceLocation& location, const ShownPoint& point, Coverage& coverage);
   void fetch(const std::string& url, TermsRequest request, Coverage& coverage);
 
   const FetchTerms fetch_;
   ChainIndex index_;
   std::mutex mutex_;
   std::map<std::string, Coverage> coverage_;  // by source; none is ever removed
+  Locations numbered_;                        // what the next two are for
+  std::vector<Coverage*> in_order_;
+  std::shared_ptr<const std::vector<uint32_t>> by_number_;
   std::shared_ptr<const Outlook> last_;
+  Duration look_again_at_{};  // even at the same points, for a fetch that is then due
   LanePool threads_;
 };
 

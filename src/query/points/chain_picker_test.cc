@@ -20,19 +20,21 @@ struct ChainPickerTest : testing::Test {
   struct Chain {
     std::shared_ptr<Catalog> catalog = std::make_shared<Catalog>();
     uint64_t catalog_id = 1;
+    uint64_t ruling = 0;
+    board::Standing standing = board::Standing::shown;
   };
 
   ChainPickerTest() {
     auto all = std::make_shared<std::vector<SourceLocation>>();
     for (uint32_t chain = 0; chain < kChains; ++chain)
-      all->push_back({fmt::format("{:02}", chain), {{"holder", "url"}}});
+      all->push_back({fmt::format("{:02}", chain), {{"first", "a"}, {"second", "b"}}});
     sources = std::move(all);
   }
 
-  Result<TermsReply> fetch(const std::string& /*url*/, const TermsRequest& request) {
+  Result<TermsReply> fetch(const std::string& url, const TermsRequest& request) {
     const std::scoped_lock lock(mutex);
-    if (is_cut_off) return unavailable("cut off");
-    const auto& [catalog, id] = chains[std::stoul(request.chain.source)];
+    if (is_cut_off || url == dead_url) return unavailable("cut off");
+    const auto& [catalog, id, ruling, standing] = chains[std::stoul(request.chain.source)];
     const SeriesId first = id == request.catalog_id ? request.known : 0;
     const SeriesId end = std::min(first + 7, catalog->size());
     return TermsReply{id, end, end < catalog->size(), terms_of(*catalog, first, end)};
@@ -40,11 +42,8 @@ struct ChainPickerTest : testing::Test {
 
   PointsPtr points() {
     Points now{sources};
-    for (uint32_t chain = 0; chain < kChains; ++chain) {
-      now.chains.push_back({chain,
-                            (*sources)[chain].replicas.data(),
-                            {1, chains[chain].catalog_id, chains[chain].catalog->size()}});
-    }
+    for (const Chain& chain : chains)
+      now.shown.push_back({chain.ruling, {.series = chain.catalog->size()}, chain.standing});
     return std::make_shared<const Points>(std::move(now));
   }
 
@@ -86,6 +85,7 @@ struct ChainPickerTest : testing::Test {
   std::mutex mutex;
   std::vector<Chain> chains{kChains};
   std::atomic<bool> is_cut_off = false;
+  std::string dead_url;
   Locations sources;
   std::optional<ChainPicker> picker{std::in_place, std::bind_front(&ChainPickerTest::fetch, this)};
 };
@@ -113,13 +113,29 @@ TEST_F(ChainPickerTest, AChainWithNewOrOtherNamesIsPickedUntilTheyAreFetched) {
   wait_until_covered();
   is_cut_off = true;
   add(3, {"", "new", "v"});
-  chains[4] = {.catalog_id = 2};
+  chains[4] = {.ruling = 1};
   add(4, {"", "other", "v"});
   EXPECT_THAT(pick({.keys = {{"absent"}}}), ElementsAre(3, 4));
   is_cut_off = false;
   wait_until_covered();
   EXPECT_THAT(pick({.keys = {{"new"}}}), ElementsAre(3));
   EXPECT_THAT(pick({.keys = {{"other"}}}), ElementsAre(4));
+}
+
+TEST_F(ChainPickerTest, NamesComeFromTheNextReplicaIfTheFirstFails) {
+  dead_url = "a";
+  add(3, {"", "key", "v"});
+  wait_until_covered();
+  EXPECT_THAT(pick({.keys = {{"key"}}}), ElementsAre(3));
+}
+
+TEST_F(ChainPickerTest, ALostChainIsPickedOnlyForItsNamesAndAnInheritedOneAlways) {
+  add(3, {"", "key", "v"});
+  wait_until_covered();
+  chains[3].standing = board::Standing::lost;
+  chains[4].standing = board::Standing::inherited;
+  EXPECT_THAT(pick({.keys = {{"key"}}}), ElementsAre(3, 4));
+  EXPECT_THAT(pick({.keys = {{"absent"}}}), ElementsAre(4));
 }
 
 TEST_F(ChainPickerTest, NoSeriesIsMissedWhileChainsGrowOrTheIndexIsFull) {

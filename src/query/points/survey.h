@@ -1,6 +1,5 @@
-// Finds and scans the few series of a small statement, wherever they are. The statement passes the
-// barrier, the index of names picks its chains, and couriers take it to their holders
-// (journal/small-statements.md).
+// Finds and scans the few series of a small statement, wherever they are. The index of names picks
+// its chains, and couriers take it to one replica of each (journal/small-statements.md).
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -16,44 +15,54 @@ class Holders {
   virtual ~Holders() = default;
 
   virtual Result<VisitsReply> visit(const std::string& url, VisitsRequest request) = 0;
+  // As a visit to this node itself, but it never waits for the disk, and gives nothing instead.
+  virtual std::optional<SurveyFinds> visit_in_memory(const Visit& visit) = 0;
   virtual Result<TermsReply> terms(const std::string& url, const TermsRequest& request) = 0;
 };
 
 struct SurveyQuestion {
-  // It wants names by a match that is indexed, and has an early scan, which is its only one.
-  PinRequest statement;
+  PinRequest statement;  // as in JoinSurveyRequest
   WantedSources sources;
   bool names_sources = false;  // each of them then gives a pin, even one without a match
-};
-
-struct Surveyed {
-  Locations sources;  // which the answer's indexes are into
-  SurveyAnswer answer;
-  bool has_lost_holder = false;  // so some chains are left for no fault of the statement
 };
 
 // Thread-safe.
 class Surveys {
  public:
   // No pulse tells of a scan at `own_url` that hangs, so that one is given up by the clock.
-  Surveys(Barrier& barrier, Holders& holders, std::string own_url);
+  Surveys(Holders& holders, std::string own_url);
 
-  // Blocks, and meanwhile asks `may_go_on` now and then. Its error and the barrier's are the only
-  // ones: a chain that fails in any way is `left`. If a holder fails, it first passes the barrier
-  // once more, which then names another.
-  Result<Surveyed> ask(SurveyQuestion question, absl::FunctionRef<Status()> may_go_on);
-  bool is_stuck(const WantedSources& sources) { return barrier_.is_stuck(sources); }
+  // Blocks, and meanwhile asks `may_go_on` now and then, whose error is the only one. A chain is
+  // `unread` once each replica that is up has failed it, this node's own first.
+  Result<SurveyAnswer> ask(const PointsPtr& points, const SurveyQuestion& question,
+                           absl::FunctionRef<Status()> may_go_on);
+
+  // A number by which a worker names its statement's points, for as long as the caller holds them.
+  uint64_t lend(const PointsPtr& points);
+  PointsPtr lent(uint64_t number);
 
  private:
-  struct Job;
+  // A chain that is yet to be read.
+  struct Due {
+    uint32_t source = 0;
+    uint32_t tried = 0;  // a bit for each of its replicas
+  };
+  struct Round;
 
-  Result<Surveyed> try_once(const std::shared_ptr<Job>& job, absl::FunctionRef<Status()> may_go_on);
-  void route(const std::shared_ptr<Job>& job, const PointsPtr& points);
-  bool is_own_scan_hung();
-  void give_up_if_hung(Job& job);
+  std::vector<Due> pick(const PointsPtr& points, const SurveyQuestion& question,
+                        SurveyAnswer& answer);
+  const ReplicaAddress* next_holder(const SourceLocation& location, Due& due);
+  std::shared_ptr<Round> begin_round(const Points& points, const SurveyQuestion& question,
+                                     std::vector<Due> all, SurveyFinds& finds);
+  std::optional<SurveyFinds> try_on_this_thread(const Visit& visit);
+  Status await(Round& round, absl::FunctionRef<Status()> may_go_on);
 
-  Barrier& barrier_;
+  Holders& holders_;
   const std::string own_url_;
+  std::atomic<int> scanning_ = 0;  // statements, on their own threads
+  std::mutex lent_mutex_;
+  std::map<uint64_t, std::weak_ptr<const Points>> lent_;
+  uint64_t last_lent_ = 0;
   ChainPicker picker_;
   Couriers couriers_;
 };

@@ -31,26 +31,35 @@ struct SurveyTest : testing::Test {
     std::vector<SourceLocation> sources{{"0", {{"asker", Replica::kOwnUrl}}}};
     while (sources.size() < kSources)
       sources.push_back({std::to_string(sources.size()), {first.address(), second.address()}});
-    asker.publish(std::move(sources));
+    points = {std::make_shared<const std::vector<SourceLocation>>(std::move(sources)),
+              std::vector(kSources, point_of(*holding.snapshot()))};
   }
 
-  Surveyed survey(const std::string& key, WantedSources sources = {}, TokenScope scope = {}) {
+  void place(std::vector<ReplicaAddress> replicas) {
+    auto sources = std::make_shared<std::vector<SourceLocation>>(*points.sources);
+    for (SourceLocation& location : *sources) location.replicas = replicas;
+    points.sources = std::move(sources);
+  }
+
+  SurveyAnswer survey(const std::string& key, WantedSources sources = {}, TokenScope scope = {}) {
     const bool names_sources = sources.has_value();
-    SurveyQuestion question{
+    const SurveyQuestion question{
         {.names = NamesWanted{.match = {.keys = {{key}}}},
          .early_scan = ScanRequest{.wanted_cells = 1, .scope = std::move(scope)},
          .is_only_scan = true},
         std::move(sources),
         names_sources};
-    return must(asker.surveys().ask(std::move(question), [] { return ok(); }));
+    return must(
+        asker.surveys().ask(std::make_shared<const Points>(points), question, [] { return ok(); }));
   }
 
   // On a busy machine any chain may be left now and then.
   SurveyAnswer look_for(const std::string& key, const WantedSources& sources = {},
                         const TokenScope& scope = {}) {
-    SurveyAnswer answer = survey(key, sources, scope).answer;
-    for (int tries = 1; tries < 5 && !answer.finds.left.empty(); ++tries)
-      answer = survey(key, sources, scope).answer;
+    SurveyAnswer answer = survey(key, sources, scope);
+    for (int tries = 1; tries < 5 && !(answer.finds.left.empty() && answer.finds.unread.empty());
+         ++tries)
+      answer = survey(key, sources, scope);
     return answer;
   }
 
@@ -68,6 +77,7 @@ struct SurveyTest : testing::Test {
   Replica first{holding.snapshot()};
   Replica second{holding.snapshot()};
   Replica asker{holding.snapshot()};
+  Points points;
 };
 
 TEST_F(SurveyTest, ASourceWithoutTheSeriesIsFoundOnlyIfItIsNamed) {
@@ -83,7 +93,7 @@ TEST_F(SurveyTest, ASeriesOutsideTheScopeLeavesNoTrace) {
 }
 
 TEST_F(SurveyTest, ASourceThatIsNotLiveIsToldOfWithoutTheSeries) {
-  asker.state = "halted";
+  points.troubled = {{0, {{.state = "halted"}}}};
   const SurveyAnswer answer = look_for("absent");
   ASSERT_EQ(answer.troubled.size(), 1);
   EXPECT_EQ(answer.troubled[0].trouble.status.state, "halted");
@@ -94,33 +104,64 @@ TEST_F(SurveyTest, ALongScanIsLeftToAWorker) {
   EXPECT_THAT(look_for("long").finds.left, ElementsAre(0, 1, 2, 3));
 }
 
-TEST_F(SurveyTest, ASeriesIsFoundAsSoonAsItsChainHasIt) {
+TEST_F(SurveyTest, ASeriesIsFoundAsSoonAsItsPointHasIt) {
   for (int turn = 0; turn < 20; ++turn) EXPECT_EQ(count_found(look_for("new")), 0);
   const Holding later(chain);
-  first.show(later.snapshot());
+  second.show(later.snapshot());
+  EXPECT_EQ(count_found(look_for("new")), 0);
+  for (size_t source = 1; source < kSources; ++source)
+    points.shown[source] = point_of(*later.snapshot());
   EXPECT_THAT(pinned(look_for("new")), ElementsAre(1, 2, 3));
 }
 
-TEST_F(SurveyTest, WhatOneNodeCannotPinGoesToTheNext) {
+TEST_F(SurveyTest, WhatOneNodeCannotReadGoesToTheNext) {
   first.crash();
   EXPECT_EQ(count_found(look_for("short")), kSources);
-  second.gated = true;
-  EXPECT_THAT(look_for("absent").finds.left, ElementsAre(1, 2, 3));
-  EXPECT_TRUE(asker.surveys().is_stuck({}));
-  EXPECT_FALSE(asker.surveys().is_stuck({{"0"}}));
-  second.gated = false;
-  while (asker.surveys().is_stuck({{"2"}})) std::this_thread::yield();
+  second.crash();
+  const SurveyAnswer answer = look_for("short");
+  EXPECT_THAT(pinned(answer), ElementsAre(0));
+  EXPECT_THAT(answer.finds.unread, ElementsAre(1, 2, 3));
 }
 
-TEST_F(SurveyTest, AHolderThatFailsAfterTheBarrierCostsNoWorker) {
-  asker.slowness = 300ms;
+TEST_F(SurveyTest, AChainThatCannotBeReadHoldsUpOnlyTheStatementsThatNeedIt) {
+  const std::array<std::function<void()>, 2> faults{
+      [&] { points.shown[2].standing = board::Standing::lost; },
+      [&] {
+        first.crash();
+        second.crash();
+      }};
+  // Once the index has its names, no chain is visited for others.
+  for (int visits = -1; std::exchange(visits, first.pin_count + asker.pin_count) != visits;) {
+    std::this_thread::sleep_for(3 * KeptPins::kKeptFor);
+    look_for("absent");
+  }
+  for (const auto& fault : faults) {
+    fault();
+    EXPECT_THAT(survey("absent").finds.unread, IsEmpty());
+    EXPECT_THAT(survey("short").finds.unread, testing::Contains(2));
+  }
+}
+
+TEST_F(SurveyTest, TheNodesOwnReplicaComesFirstUnlessItIsUnfitOrFails) {
+  const WantedSources named{{"1"}};
+  place({first.address(), {"asker", Replica::kOwnUrl}});
+  EXPECT_EQ(count_found(survey("short", named)), 1);
+  EXPECT_EQ(first.pin_count, 0);
+  asker.gated = true;
+  EXPECT_EQ(count_found(look_for("short", {{"2"}})), 1);
+  EXPECT_GT(first.pin_count, 0);
+  asker.pin_count = 0;
+  place({first.address(), {"asker", Replica::kOwnUrl, Fitness::worse}});
+  EXPECT_EQ(count_found(survey("short", {{"3"}})), 1);
+  EXPECT_EQ(asker.pin_count, 0);
+}
+
+TEST_F(SurveyTest, AHolderThatDiesInMidVisitCostsNoWorker) {
+  first.slowness = 100ms;
   auto answer = std::async(std::launch::async, [&] { return survey("short"); });
-  while (first.pin_count < 3) std::this_thread::yield();
-  std::this_thread::sleep_for(50ms);
+  while (first.pin_count == 0) std::this_thread::yield();
   first.crash();
-  const Surveyed surveyed = answer.get();
-  EXPECT_FALSE(surveyed.has_lost_holder);
-  EXPECT_EQ(count_found(surveyed.answer), kSources);
+  EXPECT_EQ(count_found(answer.get()), kSources);
 }
 
 TEST_F(SurveyTest, AChainThatHangsDelaysNoStatementThatNamesAnother) {
@@ -131,22 +172,15 @@ TEST_F(SurveyTest, AChainThatHangsDelaysNoStatementThatNamesAnother) {
   EXPECT_EQ(slow.wait_for(0s), std::future_status::timeout);
 }
 
-TEST_F(SurveyTest, StatementsShareTheNextSurveyAndNeverOneThatHasBegun) {
-  first.slowness = 20ms;
-  auto early = std::async(std::launch::async, [&] { return look_for("short"); });
-  while (first.pin_count == 0) std::this_thread::yield();
-  std::vector<std::future<SurveyAnswer>> late(16);
-  for (size_t index = 0; index < late.size(); ++index) {
-    late[index] = std::async(std::launch::async,
-                             [=, this] { return look_for(index % 2 == 0 ? "short" : "absent"); });
+TEST_F(SurveyTest, ACrowdGetsEachItsOwnAnswer) {
+  std::vector<std::future<SurveyAnswer>> crowd(16);
+  for (size_t index = 0; index < crowd.size(); ++index) {
+    crowd[index] = std::async(std::launch::async,
+                              [=, this] { return look_for(index % 2 == 0 ? "short" : "absent"); });
   }
-  for (size_t index = 0; index < late.size(); ++index) {
-    EXPECT_EQ(count_found(late[index].get()), index % 2 == 0 ? kSources : 0);
+  for (size_t index = 0; index < crowd.size(); ++index) {
+    EXPECT_EQ(count_found(crowd[index].get()), index % 2 == 0 ? kSources : 0);
   }
-  EXPECT_EQ(count_found(early.get()), kSources);
-  const size_t pins = first.pin_count + second.pin_count + asker.pin_count;
-  EXPECT_GE(pins, 2 * kSources);
-  EXPECT_LT(pins, late.size() * kSources);
 }
 
 }  // namespace

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "query/remote/remote_snapshot.h"
 #include "query/test_replica.h"
 
@@ -95,74 +93,12 @@ TEST_F(GroupPinTest, ManySourcesThatTwoNodesRefuseGoToTheThirdTogether) {
   EXPECT_EQ(first.pin_count + second.pin_count + third.pin_count, 3 * kSources);
 }
 
-TEST_F(GroupPinTest, AFewThatHaveTakenLongAreLeftToBePinnedOneByOne) {
-  first.gated = true;
-  first.slowness = Impatience::kWaitMax * 2 / 3;
-  EXPECT_EQ(pin_for("short", 2).size(), 0);
-  EXPECT_EQ(second.pin_count, 0);
-}
-
-TEST_F(GroupPinTest, AnImpatientStatementDoesNotWaitForTheirAnswer) {
-  location.replicas.pop_back();
-  first.slowness = Impatience::kWaitMax * 3 / 2;
-  links.impatience().begin(std::set<std::string>());
-  EXPECT_EQ(pin_for("short", 2).size(), 0);
-}
-
-TEST_F(GroupPinTest, KnownBugItDoesWaitIfManyAreSlow) {
-  location.replicas.pop_back();
-  first.slowness = Impatience::kWaitMax * 2 / kSources;
-  links.impatience().begin(std::set<std::string>());
-  const Duration began = monotonic_now();
-  pin_for("short");
-  const bool has_given_up = monotonic_now() - began < Impatience::kWaitMax * 2;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_given_up), "has_given_up");
-}
-
-// Its pins end when the test says so, each with its own number as the newest position.
-struct SlowSources final : Sources {
-  std::vector<SourceLocation> locate() const override { return {}; }
-  void pin(const std::string& /*source*/, Callback<Result<PinnedSource>> done) override {
-    pins.push_back(std::move(done));
-  }
-  void end(uint64_t number) { pins.at(number)(PinnedSource{{.newest = Position{number}}}); }
-
-  std::deque<Callback<Result<PinnedSource>>> pins;
-};
-
-TEST(SharedPins, AStatementIsServedOnlyByAPinThatBeganAfterIt) {
-  SlowSources sources;
-  SharedPins shared(sources);
-  std::map<char, uint64_t> served_by;
-  const auto ask = [&](char statement) {
-    shared.pin("s01", [&, statement](const Result<PinnedSource>& pinned) {
-      served_by[statement] = pinned->status.newest.value;
-    });
-  };
-  for (const char statement : {'a', 'b', 'c'}) ask(statement);
-  sources.end(0);
-  ask('d');
-  shared.hurry("s01");  // so `d` does not wait for the slow pin
-  ask('e');
-  for (const uint64_t number : {2, 1, 3}) sources.end(number);
-  EXPECT_EQ(served_by,
-            (std::map<char, uint64_t>{{'a', 0}, {'b', 1}, {'c', 1}, {'d', 2}, {'e', 3}}));
-  EXPECT_EQ(sources.pins.size(), 4);
-}
-
-TEST(SharedPins, StatementsOverManySourcesOvertakeASlowPinOnlyOnce) {
-  SlowSources sources;
-  SharedPins shared(sources);
-  std::vector<uint64_t> served_by;
-  for (int statement = 0; statement < 5; ++statement) {
-    shared.pin("s01", [&](const Result<PinnedSource>& pinned) {
-      served_by.push_back(pinned->status.newest.value);
-    });
-    shared.hurry_among_many("s01");
-  }
-  EXPECT_EQ(sources.pins.size(), 2);
-  for (const uint64_t number : {1, 2, 0}) sources.end(number);
-  EXPECT_EQ(served_by, (std::vector<uint64_t>{1, 2, 2, 2, 0}));
+TEST_F(GroupPinTest, ANodeThatIsDownIsNotAsked) {
+  location.replicas.front().fitness = Fitness::down;
+  EXPECT_EQ(pin_for("short").size(), kSources);
+  second.gated = true;
+  EXPECT_EQ(pin_for("short").size(), 0);
+  EXPECT_EQ(first.pin_count, 0);
 }
 
 }  // namespace

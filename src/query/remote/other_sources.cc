@@ -78,7 +78,10 @@ class RemoteSamples final : public NamedSamples {
     const std::pair key(name.key, name.field);
     if (const auto known = found_.find(key); known != found_.end()) return &known->second;
     if (!snapshot_) {
-      PinRequest pin{.source = source_.location.source, .as_of = source_.as_of, .lease = kLease};
+      PinRequest pin{.source = source_.location.source,
+                     .as_of = source_.as_of,
+                     .lease = kLease,
+                     .point = source_.point};
       WEIR_ASSIGN(snapshot_, RemoteSnapshot::pin(links_, source_.location, std::move(pin)));
     }
     const NameMatch match{.keys = std::vector{name.key}, .fields = std::vector{name.field}};

@@ -44,6 +44,7 @@ Result<std::unique_ptr<RemoteSnapshot>> RemoteSnapshot::pin(ReplicaLinks& links,
                                                             SourceLocation location,
                                                             PinRequest request,
                                                             std::optional<size_t> try_last) {
+  if (request.point) WEIR_TRY(check_is_shown(location.source, *request.point));
   std::unique_ptr<RemoteSnapshot> snapshot(
       new RemoteSnapshot(links, std::move(location), std::move(request)));
   WEIR_ASSIGN(snapshot->facts_, snapshot->pin_somewhere(try_last));
@@ -58,9 +59,11 @@ Result<std::unique_ptr<RemoteSnapshot>> RemoteSnapshot::pin(ReplicaLinks& links,
 std::unique_ptr<RemoteSnapshot> RemoteSnapshot::adopt(ReplicaLinks& links, SourceLocation location,
                                                       const PinRequest& request, GroupPin pin) {
   auto& [source, reply, has_names, pages] = pin.pinned.value();
-  std::unique_ptr<RemoteSnapshot> snapshot(new RemoteSnapshot(
-      links, std::move(location),
-      {.source = request.source, .as_of = reply.position, .lease = request.lease}));
+  std::unique_ptr<RemoteSnapshot> snapshot(new RemoteSnapshot(links, std::move(location),
+                                                              {.source = request.source,
+                                                               .as_of = reply.position,
+                                                               .lease = request.lease,
+                                                               .point = request.point}));
   const Holder holder{pin.replica.value(), reply.lease, reply.catalog_id};
   if (const Result<ScanRequest> scan = early_scan_of(request, reply); scan.ok()) {
     snapshot->early_.emplace(tagged::encode(*scan), holder, std::nullopt, std::move(pages));
@@ -72,15 +75,14 @@ std::unique_ptr<RemoteSnapshot> RemoteSnapshot::adopt(ReplicaLinks& links, Sourc
   return snapshot;
 }
 
-Result<PinReply> RemoteSnapshot::pin_at(size_t replica, Duration patience,
-                                        absl::FunctionRef<Status()> may_wait) {
+Result<PinReply> RemoteSnapshot::pin_at(size_t replica, Duration patience) {
   const std::string& url = location_.replicas[replica].url;
   WEIR_ASSIGN(auto tether, links_.tether_to(url, patience));
   request_.tether = tether->id;
   WEIR_ASSIGN(ReplicaLinks::Call call, links_.call(url, request_, patience));
   Frame frame;
-  const Status answered = call.next(frame, may_wait);
-  if (absl::IsAborted(answered) || absl::IsCancelled(answered)) links_.drop_tether(url);
+  const Status answered = call.next(frame);
+  if (absl::IsCancelled(answered)) links_.drop_tether(url);
   WEIR_TRY(answered);
   if (frame.kind != FrameKind::head) return corrupt("a pin without a reply");
   absl::Cleanup abandon = [&] { links_.drop_tether(url); };
@@ -102,19 +104,19 @@ Result<PinReply> RemoteSnapshot::pin_somewhere(std::optional<size_t> try_last) {
   const std::vector<ReplicaAddress>& replicas = location_.replicas;
   std::vector<size_t> order(replicas.size());
   std::iota(order.begin(), order.end(), 0);
-  if (location_.lacks_replicas) order.resize(1);  // which may hear more than this node does
-  const auto give_up = Clock::now() + kPinEffort;
-  const auto may_wait = [&, began = monotonic_now()] {
-    return links_.impatience().check(source(), monotonic_now() - began);
-  };
+  // With a point, the node waits and tries again, so that the statement holds no worker meanwhile.
+  const auto give_up = Clock::now() + (point() ? 0s : kPinEffort);
   for (Duration pause = 5ms, patience = kPatience;; pause *= 2, patience = kSecondPatience) {
     std::ranges::stable_partition(order, [&](size_t replica) {
       return replica != try_last && !links_.failed_lately(replicas[replica].url);
     });
     std::string reasons;
     for (const size_t replica : order) {
-      WEIR_TRY(may_wait());
-      auto reply = pin_at(replica, patience, may_wait);
+      WEIR_TRY(links_.check_wanted());
+      // It is asked now and then, since this node may be the one that does not hear.
+      const bool is_lost =
+          replicas[replica].fitness == Fitness::down && links_.failed_lately(replicas[replica].url);
+      auto reply = is_lost ? unavailable("it is down") : pin_at(replica, patience);
       // The rows read so far and the rest would come from two different histories.
       if (reply.ok() && holder_ && reply->erasure != facts_.erasure) {
         links_.release(replicas[replica].url, reply->lease);
@@ -127,7 +129,7 @@ Result<PinReply> RemoteSnapshot::pin_somewhere(std::optional<size_t> try_last) {
       reasons += fmt::format("; {}: {}", replicas[replica].node, message_of(reply.status()));
     }
     // Even a slow first round is followed by a second.
-    if (location_.lacks_replicas || (patience > kPatience && Clock::now() + pause > give_up)) {
+    if (patience > kPatience && Clock::now() + pause > give_up) {
       return unavailable("no replica can answer for {}{}", source(), reasons);
     }
     std::this_thread::sleep_for(pause);
@@ -203,10 +205,12 @@ std::vector<RemoteSnapshot*> RemoteSnapshot::with_twins() {
     for (size_t replica = 0; replica < location_.replicas.size(); ++replica) {
       if (replica == holder().replica || links_.failed_lately(location_.replicas[replica].url))
         continue;
-      std::unique_ptr<RemoteSnapshot> twin(new RemoteSnapshot(
-          links_, location_,
-          {.source = source(), .as_of = facts_.position, .lease = request_.lease}));
-      const Result<PinReply> reply = twin->pin_at(replica, kPatience, [] { return ok(); });
+      std::unique_ptr<RemoteSnapshot> twin(new RemoteSnapshot(links_, location_,
+                                                              {.source = source(),
+                                                               .as_of = facts_.position,
+                                                               .lease = request_.lease,
+                                                               .point = point()}));
+      const Result<PinReply> reply = twin->pin_at(replica, kPatience);
       if (!reply.ok()) continue;
       twin->holder_ = {replica, reply->lease, reply->catalog_id};
       twin->facts_ = *reply;

@@ -12,7 +12,7 @@ namespace weir {
 // Thread-safe. Destroying it releases the pin.
 class RemoteSnapshot {
  public:
-  // Tries the replicas in turn for a few seconds, then gives `unavailable`.
+  // Tries each replica twice, or without a point for a few seconds, and then gives `unavailable`.
   static Result<std::unique_ptr<RemoteSnapshot>> pin(ReplicaLinks& links, SourceLocation location,
                                                      PinRequest request,
                                                      std::optional<size_t> try_last = {});
@@ -22,6 +22,7 @@ class RemoteSnapshot {
   ~RemoteSnapshot();
 
   const std::string& source() const { return location_.source; }
+  const std::optional<ShownPoint>& point() const { return request_.point; }
   // Of the first pin, which a move never changes.
   const PinReply& facts() const { return facts_; }
 
@@ -65,7 +66,7 @@ class RemoteSnapshot {
   // Does nothing if another thread has moved on from `failed` already.
   Status move_from(const Holder& failed);
   Result<PinReply> pin_somewhere(std::optional<size_t> try_last);
-  Result<PinReply> pin_at(size_t replica, Duration patience, absl::FunctionRef<Status()> may_wait);
+  Result<PinReply> pin_at(size_t replica, Duration patience);
   std::optional<EarlyScan> take_early_scan(const ScanRequest& request, uint64_t catalog_id);
   // Tries a second replica if the first fails.
   template <class Reply>

@@ -117,13 +117,31 @@ TEST_F(RemoteSnapshotTest, AStatementsOnlyScanNeedsNoLeaseAndStillResumesElsewhe
   EXPECT_EQ(second.pin_count, 1);
 }
 
-TEST_F(RemoteSnapshotTest, NothingIsSentFromASnapshotOtherThanTheConfirmed) {
+TEST_F(RemoteSnapshotTest, AReplicaThatIsAheadShowsNothingBeyondThePoint) {
   ask_for_an_early_scan();
-  first.guess = ahead.snapshot();
+  first.show(ahead.snapshot());
+  request.point = point_of(*behind.snapshot());
   const auto snapshot = must(pin());
   EXPECT_EQ(snapshot->facts().position, behind.snapshot()->position());
   EXPECT_TRUE(snapshot->has_begun(all_rows(), snapshot->facts().catalog_id));
-  EXPECT_EQ(must(count_rows(*snapshot, [] {})), 3 * kRowsPerSeries);
+  EXPECT_EQ(must(count_rows(*snapshot, [&] { first.crash(); })), 3 * kRowsPerSeries);
+}
+
+TEST_F(RemoteSnapshotTest, AReplicaThatLacksThePointIsPassedOver) {
+  request.point = point_of(*ahead.snapshot());
+  EXPECT_EQ(must(pin())->facts().position, ahead.snapshot()->position());
+  second.crash();
+  EXPECT_TRUE(absl::IsUnavailable(pin().status()));
+  EXPECT_EQ(first.pin_count, 3);  // the node waits for longer, and the worker is free meanwhile
+}
+
+TEST_F(RemoteSnapshotTest, AChainThatIsLostIsRefusedThoughAReplicaWouldAnswer) {
+  request.point = point_of(*behind.snapshot());
+  for (const auto standing : {board::Standing::lost, board::Standing::inherited}) {
+    request.point->standing = standing;
+    EXPECT_TRUE(absl::IsUnavailable(pin().status()));
+  }
+  EXPECT_EQ(first.pin_count + second.pin_count, 0);
 }
 
 TEST_F(RemoteSnapshotTest, NothingIsSentWithoutAConfirmation) {
@@ -203,24 +221,27 @@ TEST(RemoteSnapshot, ALargeCatalogIsSearchedAtTheReplicaOrSentInPieces) {
   EXPECT_EQ(matches({{"", {"m"}}}), std::nullopt);
 }
 
-// A replica that has taken a clone's files is outvoted, and fetches the chain again while it runs.
-TEST(RemoteSnapshot, NamesOfAHistoryThatWasNeverConfirmedAreForgotten) {
+// A replica that has taken a clone's files is astray, and fetches the chain again while it runs.
+TEST(RemoteSnapshot, NamesOfAHistoryThatAReplicaHasLeftAreForgotten) {
   Chain chain(1);
   chain.add({.writes = {whole("shared", 0, 0)}});
   Chain clone = chain;
   chain.add({.writes = {whole("true", 0, 0)}});
   clone.add({.writes = {whole("false", 0, 0)}});
-  const Holding confirmed(chain);
-  const Holding outvoted(clone);
-  Replica replica(confirmed.snapshot());
-  replica.guess = outvoted.snapshot();
+  const Holding shown(chain);
+  const Holding astray(clone);
+  Replica replica(astray.snapshot());
   ReplicaLinks links({.token = Replica::kSecret});
-  const auto snapshot = must(RemoteSnapshot::pin(links, {"s01", {replica.address()}},
-                                                 {.source = "s01",
-                                                  .lease = 10min,
-                                                  .names = {{.match = {.keys = {{"true"}}}}},
-                                                  .early_scan = ScanRequest{}}));
-  EXPECT_EQ(snapshot->facts().names.matches, std::vector<SeriesId>{1});
+  const auto matches = [&] {
+    const PinRequest request{
+        .source = "s01", .lease = 10min, .names = {{.match = {.keys = {{"true"}}}}}};
+    return must(RemoteSnapshot::pin(links, {"s01", {replica.address()}}, request))
+        ->facts()
+        .names.matches;
+  };
+  EXPECT_EQ(matches(), std::vector<SeriesId>());
+  replica.show(shown.snapshot());
+  EXPECT_EQ(matches(), std::vector<SeriesId>{1});
 }
 
 // Whether only `holders` come to hold the snapshot.
@@ -233,7 +254,7 @@ bool comes_to_be_held_by(const SnapshotPtr& snapshot, int64_t holders) {
 }
 
 TEST_F(RemoteSnapshotTest, APinEndsWithItsWorkerButOutlastsAnAbandonedScan) {
-  const SnapshotPtr held = first.peek("s01");
+  const SnapshotPtr held = behind.snapshot();
   const int64_t holders = held.use_count();
   ask_for_an_early_scan();
   const auto snapshot = must(pin());
@@ -250,7 +271,7 @@ TEST_F(RemoteSnapshotTest, APinEndsWithItsWorkerButOutlastsAnAbandonedScan) {
 }
 
 TEST_F(RemoteSnapshotTest, AScanThatNobodyReadsEndsWithItsLease) {
-  const SnapshotPtr held = first.peek("s01");
+  const SnapshotPtr held = behind.snapshot();
   const int64_t holders = held.use_count();
   ask_for_an_early_scan();
   request.lease = 1s;
@@ -259,7 +280,7 @@ TEST_F(RemoteSnapshotTest, AScanThatNobodyReadsEndsWithItsLease) {
 }
 
 TEST_F(RemoteSnapshotTest, APinThatCannotBeReleasedEndsThoughItsWorkerLives) {
-  const SnapshotPtr held = first.peek("s01");
+  const SnapshotPtr held = behind.snapshot();
   const int64_t holders = held.use_count();
   auto snapshot = must(pin());
   first.slowness = 100ms;

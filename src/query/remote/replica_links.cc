@@ -16,14 +16,13 @@ constexpr Duration kSuspicion = 10s;
 ReplicaLinks::Call::Call(ReplicaLinks& links, std::string url, std::unique_ptr<Socket> socket)
     : links_(&links), url_(std::move(url)), socket_(std::move(socket)) {}
 
-Status ReplicaLinks::Call::next(Frame& frame, absl::FunctionRef<Status()> may_wait) {
+Status ReplicaLinks::Call::next(Frame& frame) {
   WEIR_CHECK(socket_ != nullptr);
   do {
-    WEIR_TRY(links_->impatience_.check_wanted());
+    WEIR_TRY(links_->check_wanted());
     if (Status read = read_frame(*socket_, frame); !read.ok()) {
       return links_->note_failure(url_, read);
     }
-    if (frame.kind == FrameKind::pulse) WEIR_TRY(may_wait());
   } while (frame.kind == FrameKind::pulse);
   if (frame.kind == FrameKind::end || frame.kind == FrameKind::error) {
     links_->keep(url_, std::move(socket_));
@@ -59,7 +58,7 @@ void ReplicaLinks::drop_tether(const std::string& url) {
 
 Result<ReplicaLinks::Call> ReplicaLinks::call(const std::string& url, const ReplicaRequest& request,
                                               Duration patience) {
-  if (!std::holds_alternative<ReleaseRequest>(request)) WEIR_TRY(impatience_.check_wanted());
+  if (!std::holds_alternative<ReleaseRequest>(request)) WEIR_TRY(check_wanted());
   std::unique_ptr<Socket> socket = take_idle(url);
   if (socket == nullptr) {
     WEIR_ASSIGN(socket, connect(url, {}, patience));

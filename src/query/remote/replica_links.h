@@ -1,6 +1,7 @@
 // A SQL worker's connections to the replicas.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -10,7 +11,6 @@
 #include "net/socket.h"
 #include "query/protocol.h"
 #include "query/remote/frames.h"
-#include "query/remote/impatience.h"
 
 namespace weir {
 
@@ -27,8 +27,8 @@ class ReplicaLinks {
    public:
     Call(ReplicaLinks& links, std::string url, std::unique_ptr<Socket> socket);
 
-    // The next frame that is no pulse or error. `may_wait` is asked at each pulse.
-    Status next(Frame& frame, absl::FunctionRef<Status()> may_wait = [] { return ok(); });
+    // The next frame that is no pulse or error.
+    Status next(Frame& frame);
 
    private:
     friend class ReplicaLinks;
@@ -61,11 +61,10 @@ class ReplicaLinks {
     return reply_to<Reply>(call(url, request, patience));
   }
   template <class Reply>
-  static Result<Reply> reply_to(
-      Result<Call> call, absl::FunctionRef<Status()> may_wait = [] { return ok(); }) {
+  static Result<Reply> reply_to(Result<Call> call) {
     WEIR_ASSIGN(Call answer, std::move(call));
     Frame frame;
-    WEIR_TRY(answer.next(frame, may_wait));
+    WEIR_TRY(answer.next(frame));
     return tagged::decode<Reply>(frame.body);
   }
 
@@ -76,7 +75,12 @@ class ReplicaLinks {
 
   bool failed_lately(const std::string& url) { return suspects().contains(url); }
   std::set<std::string> suspects();
-  Impatience& impatience() { return impatience_; }
+
+  // While nobody wants the statement's answer any more, all but releases fail as cancelled.
+  void set_abandoned(bool is_abandoned) { is_abandoned_ = is_abandoned; }
+  Status check_wanted() const {
+    return is_abandoned_ ? absl::CancelledError("the query was abandoned") : ok();
+  }
 
  private:
   struct Node {
@@ -93,7 +97,7 @@ class ReplicaLinks {
   Status note_failure(const std::string& url, const Status& error);
 
   Credentials credentials_;
-  Impatience impatience_;
+  std::atomic<bool> is_abandoned_ = false;
   std::mutex mutex_;
   std::map<std::string, Node> nodes_;
   std::optional<std::map<std::string, ReleaseRequest>> held_releases_;

@@ -12,7 +12,7 @@
 #include "query/names/name_transfer.h"
 #include "query/names/numbering.h"
 #include "query/remote/other_sources.h"
-#include "query/remote/pinning.h"
+#include "query/remote/short_scan_sink.h"
 #include "query/scan/expired_samples.h"
 #include "query/sensors/sensor_history.h"
 #include "store/read/expired_series.h"
@@ -22,6 +22,7 @@ namespace weir {
 namespace {
 
 constexpr Duration kIdleAfter = 3s;  // a connection then gives up its threads
+constexpr Duration kPinWaitMax = 3s;
 constexpr Duration kAnswerWithoutLeaseMax = 1min;
 constexpr Duration kSensorsWaitMax = 500ms;  // half of a worker's patience
 // A worker takes about 50 ms to fetch and split this many names, which later statements repay.
@@ -39,10 +40,6 @@ std::vector<SeriesId> series_to_scan_early(const PinRequest& request, const PinR
   const bool knows_all =
       request.names->catalog_id == reply.catalog_id && request.names->known == reply.series_count;
   return knows_all ? listed : std::vector<SeriesId>();
-}
-
-bool needs_status_first(const PinRequest& request) {
-  return request.early_scan && depends_on_delivery(request.early_scan->kind);
 }
 
 bool needs_lease(const PinRequest& request, const PinReply& reply) {
@@ -235,58 +232,30 @@ PinReply ScanService::describe(const Snapshot& snapshot, const PinRequest& reque
   return reply;
 }
 
-std::optional<Status> ScanService::answer_from(const SnapshotPtr& expected, Pinning& pinning,
-                                               const PinRequest& request, Connection& connection) {
-  AnswerWriter& writer = connection.writer;
-  Result<SnapshotPtr> snapshot = expected;
-  if (request.as_of && *request.as_of != expected->position()) {
-    snapshot = expected->as_of(*request.as_of);
-  }
-  if (!snapshot.ok()) return snapshot.status();
-  if (request.names && request.names->match.has_hints()) writer.expect_long();
-  PinReply reply = describe(**snapshot, request);
-  if (needs_status_first(request)) reply.status = pinning.outcome()->status;
-  Result<ScanRequest> scan = early_scan_of(request, reply);
-  if (!scan.ok()) reply.scanned.clear();
-  bool superseded = false;
-  const auto send_reply = [&] {
-    const Result<PinnedSource>& pinned = pinning.outcome();
-    WEIR_TRY(pinned.status());
-    superseded = pinned->snapshot != expected;
-    if (superseded) return unavailable("a later snapshot was pinned");
-    reply.status = pinned->status;
-    reply.directories = pinned->directories;
-    if (needs_lease(request, reply)) {
-      WEIR_ASSIGN(reply.lease, grant(request, *snapshot, connection));
-    }
-    if (!request.names) return writer.head(tagged::encode(reply));
-    return send_names(**snapshot, reply.names, [&] { return tagged::encode(reply); }, writer);
-  };
-  HeldSink sink(pinning, send_reply, writer);
-  Status scanned;
-  if (scan.ok()) {
-    writer.want_cells(scan->wanted_cells);
-    scanned = scan_into(sink, *snapshot, *scan, sources_, links_);
-  }
-  const Status released = sink.release();
-  if (superseded) return std::nullopt;
-  return released.ok() ? scanned : released;
-}
-
 Result<std::string> ScanService::answer(const PinRequest& request, Connection& connection) {
   connection.deadline = runtime_.now() + std::clamp<Duration>(request.lease, 0s, 24h);
-  const bool scans_while_confirming =
-      request.early_scan && !request.as_of && !needs_status_first(request);
-  Pinning pinning(runtime_, pins_, request.source, scans_while_confirming);
-  std::optional<Status> answered;
-  if (const SnapshotPtr guess = pinning.guess()) {
-    answered = answer_from(guess, pinning, request, connection);
+  AnswerWriter& writer = connection.writer;
+  WEIR_ASSIGN(
+      const PinnedSource pinned,
+      std::move(pin_each(runtime_, sources_, {{request.source, request.point}}, kPinWaitMax)[0]));
+  SnapshotPtr snapshot = pinned.snapshot;
+  if (request.as_of && *request.as_of != snapshot->position()) {
+    WEIR_ASSIGN(snapshot, snapshot->as_of(*request.as_of));
   }
-  if (!answered) {
-    WEIR_TRY(pinning.outcome().status());
-    answered = answer_from(pinning.outcome()->snapshot, pinning, request, connection);
+  if (request.names && request.names->match.has_hints()) writer.expect_long();
+  PinReply reply = describe(*snapshot, request);
+  reply.status = pinned.status;
+  Result<ScanRequest> scan = early_scan_of(request, reply);
+  if (!scan.ok()) reply.scanned.clear();
+  if (needs_lease(request, reply)) {
+    WEIR_ASSIGN(reply.lease, grant(request, snapshot, connection));
   }
-  WEIR_TRY(answered.value());
+  const auto encode_reply = [&] { return tagged::encode(reply); };
+  WEIR_TRY(request.names ? send_names(*snapshot, reply.names, encode_reply, writer)
+                         : writer.head(encode_reply()));
+  if (!scan.ok()) return "";
+  writer.want_cells(scan->wanted_cells);
+  WEIR_TRY(scan_into(writer, snapshot, *scan, sources_, links_));
   return "";
 }
 
@@ -311,15 +280,17 @@ Result<std::string> ScanService::answer(const PinsRequest& request, Connection& 
   PinRequest one = request.common;
   if (one.as_of) return invalid("several sources have no position in common");
   connection.deadline = runtime_.now() + std::clamp<Duration>(one.lease, 0s, 24h);
-  std::vector<std::string> sources;
-  std::ranges::transform(request.sources, std::back_inserter(sources), &PinsRequest::Source::name);
-  std::vector<std::optional<PinnedSource>> all = pin_each(runtime_, pins_, std::move(sources));
+  std::vector<WantedPin> wanted;
+  wanted.reserve(request.sources.size());
+  for (const auto& source : request.sources) wanted.push_back({source.name, source.point});
+  const std::vector<Result<PinnedSource>> all =
+      pin_each(runtime_, sources_, std::move(wanted), kPinWaitMax);
   PinsReply reply;
   reply.pins.reserve(all.size());
   size_t bytes_left = kGroupBytesMax;
   for (uint32_t index = 0; index < all.size(); ++index) {
-    std::optional<PinnedSource>& pinned = all[index];
-    if (!pinned) continue;
+    const Result<PinnedSource>& pinned = all[index];
+    if (!pinned.ok()) continue;
     WEIR_TRY(connection.writer.pulse());
     request.aim(one, request.sources[index]);
     PinsReply::Pin pin = answer_in_group(one, *pinned, bytes_left, connection.writer);
@@ -330,7 +301,6 @@ Result<std::string> ScanService::answer(const PinsRequest& request, Connection& 
     }
     pin.source = index;
     reply.pins.push_back(std::move(pin));
-    reply.directories.merge(pinned->directories);
   }
   return tagged::encode(reply);
 }
@@ -416,6 +386,7 @@ void ScanService::release(const std::vector<LeaseId>& leases) {
 void ScanService::expire_leases() {
   const Duration now = runtime_.now();
   runtime_.on_lane("leases", [this, now] {
+    kept_pins_.drop_old();
     const std::scoped_lock lock(mutex_);
     std::set<std::string_view> workers;
     for (Connection* connection : connections_) {

@@ -8,15 +8,13 @@
 
 #include "net/http_server.h"
 #include "query/names/name_index.h"
-#include "query/points/pin_barrier.h"
+#include "query/points/pins.h"
 #include "query/points/survey.h"
 #include "query/remote/answer_writer.h"
 #include "query/remote/replica_links.h"
-#include "query/remote/shared_pins.h"
 
 namespace weir {
 
-class Pinning;
 class VisitSink;
 
 // Each connection is served by its own threads (answer_writer.h), and never on the loop.
@@ -27,8 +25,6 @@ class ScanService final : private Holders {
   // Adds its route to `peer_http`, which must stop first. The other nodes reach that at `own_url`.
   ScanService(Runtime& runtime, Sources& sources, HttpServer& peer_http,
               Credentials peer_credentials, std::string own_url);
-
-  ~ScanService() override { barrier_.stop(); }
 
   // Only where the sources are published.
   Surveys& surveys() { return surveys_; }
@@ -65,9 +61,6 @@ class ScanService final : private Holders {
   Result<std::string> answer(const LinksRequest& request, Connection& connection);
   Result<std::string> answer(const ExtentRequest& request, Connection& connection);
   Result<std::string> answer(const StrideRequest& request, Connection& connection);
-  // Nothing, with nothing sent, if the pin settles on another snapshot than `expected`.
-  std::optional<Status> answer_from(const SnapshotPtr& expected, Pinning& pinning,
-                                    const PinRequest& request, Connection& connection);
   // It has no lease yet. Takes the bytes of its names and pages off `bytes_left`.
   PinsReply::Pin answer_in_group(const PinRequest& request, const PinnedSource& pinned,
                                  size_t& bytes_left, PageSink& pulses);
@@ -79,14 +72,16 @@ class ScanService final : private Holders {
 
   // In scan_service_visits.cc.
   Result<std::string> answer(JoinSurveyRequest& request, Connection& connection);
-  Result<std::string> answer(const PointsRequest& request, Connection& connection);
   Result<std::string> answer(const VisitsRequest& request, Connection& connection);
   Result<std::string> answer(const TermsRequest& request, Connection& connection);
   Result<VisitsReply> visit(const std::string& url, VisitsRequest request) override;
+  std::optional<SurveyFinds> visit_in_memory(const Visit& visit) override;
   Result<TermsReply> terms(const std::string& url, const TermsRequest& request) override;
   Result<VisitsReply> visit_here(const VisitsRequest& request);
+  SurveyFinds find_all(const Visit& visit, std::span<const KeptPins::Pin> pins);
   Result<TermsReply> terms_here(const TermsRequest& request);
-  Result<std::optional<PinsReply::Pin>> find_in(const ChainAt& chain, const Visit& visit,
+  Result<std::optional<PinsReply::Pin>> find_in(const std::string& source,
+                                                const PinnedSource& pinned, const Visit& visit,
                                                 VisitSink& sink);
 
   Result<LeaseId> grant(const PinRequest& request, SnapshotPtr snapshot,
@@ -100,17 +95,14 @@ class ScanService final : private Holders {
   Sources& sources_;
   ReplicaLinks links_;  // for surveys, and for aliases that name other sources
   const std::string own_url_;
-  SharedPins pins_{sources_};
+  KeptPins kept_pins_{runtime_, sources_};
   std::atomic<uint64_t> names_given_ = 0;
   std::mutex mutex_;
   std::map<LeaseId, Lease> leases_;
   std::set<Connection*> connections_;
   std::map<std::string, NameIndex> indexes_;  // by source
   std::map<std::weak_ptr<const Catalog>, uint64_t, std::owner_less<>> catalog_ids_;
-  // Last, since their threads use all of the above.
-  PinBarrier barrier_{runtime_, pins_, links_, own_url_,
-                      std::bind_front(&ScanService::catalog_id_of, this)};
-  Surveys surveys_{barrier_, *this, own_url_};
+  Surveys surveys_{*this, own_url_};  // last, since its threads use all of the above
 };
 
 }  // namespace weir

@@ -189,8 +189,7 @@ Status Database::State::execute(const WorkerRequest& request, const Send& send, 
   sent = true;
   size_t version = query->notices_version();
   std::vector<std::string> notices = query->notices();
-  WEIR_TRY(
-      send(FrameKind::head, tagged::encode(AnswerHead{columns, query->directories(), notices})));
+  WEIR_TRY(send(FrameKind::head, tagged::encode(AnswerHead{columns, notices})));
   for (ChunkEncoder encoder(runner->context()); chunk != nullptr; chunk = runner->fetch()) {
     if (const size_t now = query->notices_version();
         std::exchange(version, now) != now && query->notices() != notices) {
@@ -207,7 +206,7 @@ Result<std::string> Database::State::attempt(const WorkerRequest& request, const
                                              bool& sent) {
   if (query) finish();
   if (!request.same_sources) sources = request.sources;
-  query = Query::begin(runner->context(), world, sources, request.scope);
+  query = Query::begin(runner->context(), world, sources, request);
   try {
     apply_session(request);
     if (request.verb == WorkerRequest::Verb::check_zone) return "";
@@ -285,11 +284,11 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
 }
 
 Result<std::string> Database::answer(const WorkerRequest& request, const Send& to_node) {
-  Impatience& impatience = state_->world.links.impatience();
-  impatience.begin(request.slow_sources);
+  ReplicaLinks& links = state_->world.links;
+  links.set_abandoned(false);
   state_->runner->context().interrupted = false;
   const Send send = [&](FrameKind kind, std::string_view body) {
-    WEIR_TRY(impatience.end());  // the node can begin anew only until the first frame
+    WEIR_TRY(links.check_wanted());
     return to_node(kind, body);
   };
   bool sent = false;
@@ -299,13 +298,16 @@ Result<std::string> Database::answer(const WorkerRequest& request, const Send& t
     answer = state_->attempt(request, send, sent);
   }
   if (answer.ok()) return answer;
-  Status error = impatience.end();
+  Status error = links.check_wanted();
+  // The node can begin anew only until the first frame.
+  if (!sent && !request.points.empty() && state_->query->lacks_a_source())
+    error.Update(absl::AbortedError(shortened(answer.status()).message()));
   error.Update(shortened(answer.status()));
   return state_->is_broken() ? absl::InternalError(error.message()) : error;
 }
 
 void Database::abandon() {
-  state_->world.links.impatience().abandon();
+  state_->world.links.set_abandoned(true);
   state_->runner->context().Interrupt();
 }
 

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <csignal>
-#include <set>
 #include <span>
 
 #include "net/http_client.h"
@@ -46,13 +45,13 @@ struct WorkerRequest {
   std::vector<SourceLocation> sources;
   bool same_sources = false;  // as in the last request, and so left out
   TokenScope scope;           // `sources` has only those within it
-  // If given, the answer may be that the statement has given up on a source (Impatience).
-  std::optional<std::set<std::string>> slow_sources;
+  // Of each source, at an office. An `aborted` answer says that a source could not be read there.
+  std::vector<ShownPoint> points;
+  uint64_t points_number = 0;  // as in JoinSurveyRequest
 };
 
 struct AnswerHead {
   std::vector<ColumnInfo> columns;
-  DirectoryStates directories;       // that the statement's pins have heard of
   std::vector<std::string> notices;  // so far
 };
 

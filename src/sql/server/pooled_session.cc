@@ -3,8 +3,6 @@
 #include <list>
 #include <thread>
 
-#include "base/await.h"
-#include "query/points/pin_barrier.h"
 #include "sql/server/logged_cursor.h"
 #include "sql/server/small_cursor.h"
 
@@ -14,8 +12,9 @@ namespace {
 constexpr Duration kMemoryWaitMax = 10s;
 constexpr size_t kReadAheadBytesMax = size_t{64} << 10;
 constexpr size_t kTrialBytesMax = size_t{256} << 10;
-// After that a statement waits in its worker, or it would never read a source that is always slow.
-constexpr int kWaitsOutsideMax = 2;
+// For a replica to reach a point, or a board to bring a new ruling. A client then hears 503 before
+// it gives up.
+constexpr Duration kSourceWaitMax = 2s;
 
 class PooledSession final : public Session {
  public:
@@ -40,10 +39,8 @@ class PooledSession final : public Session {
 
   WorkerRequest for_worker(WorkerRequest::Verb verb, SqlRequest request) const;
   Result<std::string> ask_worker(const WorkerRequest& request);
-  Locations within_scope(const Locations& all) const;
-  Result<Locations> locate() const;
+  Locations give_points(const PointsPtr& points, WorkerRequest& request) const;
   Result<std::unique_ptr<Cursor>> open_cursor(SqlRequest asked);
-  Result<std::unique_ptr<Cursor>> open_in_worker(SqlRequest asked);
 
   SessionCommons& commons_;
   Allowance allowance_;
@@ -61,16 +58,15 @@ class Exchange {
   Exchange(const Exchange&) = delete;
   ~Exchange() { give_back(); }
 
-  // `locate` runs once a worker is free, so that a queue costs the node nothing.
-  Status begin(WorkerRequest request, absl::FunctionRef<Result<Locations>()> locate,
-               bool is_patient = true) {
+  // A statement passes the barrier once a worker is free, so that its points are fresh.
+  Status begin(WorkerRequest request) {
     for (WorkerPool::Turn turn{session_.caller_};; give_back()) {
       WEIR_ASSIGN(worker_, session_.commons_.pool.acquire(turn, session_.may_go_on_));
-      const Result<Locations> sources = locate();
-      if (!sources.ok()) give_back();
-      WEIR_TRY(sources.status());
-      const Locations allowed = session_.within_scope(*sources);
-      if (turn.is_crowded && !is_patient) request.slow_sources = session_.commons_.slow.names();
+      Locations allowed;
+      if (request.verb == WorkerRequest::Verb::execute) {
+        WEIR_ASSIGN(points_, confirm_points(session_.commons_.sources));
+        allowed = session_.give_points(points_, request);
+      }
       if (!turn.is_on_trial) return worker_->send(request, allowed);
       if (take_short_answer(turn, request, allowed).ok()) return ok();
       WEIR_TRY(session_.may_go_on_());
@@ -129,6 +125,7 @@ class Exchange {
 
   PooledSession& session_;
   std::shared_ptr<WorkerProcess> worker_;
+  PointsPtr points_;                  // which the worker may name
   std::list<Result<Frame>> at_hand_;  // from a trial
 };
 
@@ -140,9 +137,11 @@ class WorkerCursor final : public Cursor {
         exchange_(session),
         charge_(session.rows_allowance_) {}
 
-  Status open(const WorkerRequest& request, absl::FunctionRef<Result<Locations>()> locate) {
-    for (int waits = 0;; ++waits) {
-      WEIR_TRY(exchange_.begin(request, locate, waits == kWaitsOutsideMax));
+  // While a source cannot be read, the statement waits here, and holds no worker.
+  Status open(const WorkerRequest& request) {
+    std::optional<Duration> give_up_at;
+    for (Duration pause = 5ms;; pause *= 2) {
+      WEIR_TRY(exchange_.begin(request));
       began_at_ = WorkerProcess::Clock::now();
       loan_.emplace(session_.commons_.memory, monotonic_now() + pool_.time_limit(),
                     session_.hang_up_);
@@ -150,10 +149,9 @@ class WorkerCursor final : public Cursor {
       if (received.ok()) break;
       if (!absl::IsAborted(received)) return received;
       loan_.reset();
-      WEIR_ASSIGN(const Locations sources, locate());
-      const auto slow = std::ranges::find(*sources, message_of(received), &SourceLocation::source);
-      if (slow == sources->end()) return received;
-      WEIR_TRY(session_.commons_.slow.await(*slow));
+      if (!give_up_at) give_up_at = monotonic_now() + kSourceWaitMax;
+      if (monotonic_now() + pause > give_up_at) return absl::UnavailableError(received.message());
+      std::this_thread::sleep_for(pause);
       WEIR_TRY(session_.may_go_on_());
     }
     WEIR_ASSIGN(head_, tagged::decode<AnswerHead>(frame_.body));
@@ -174,7 +172,6 @@ class WorkerCursor final : public Cursor {
   }
 
   const std::vector<ColumnInfo>& columns() const override { return head_.columns; }
-  const DirectoryStates& directories() const { return head_.directories; }
   const std::map<std::string, SourceSeen>& sources() const override { return outcome_.sources; }
   const std::vector<std::string>& notices() const override { return outcome_.notices; }
 
@@ -244,18 +241,26 @@ WorkerRequest PooledSession::for_worker(WorkerRequest::Verb verb, SqlRequest req
           .scope = caller_.scope};
 }
 
-Locations PooledSession::within_scope(const Locations& all) const {
-  if (all == nullptr || caller_.scope.sources.empty()) return all;
+// Gives the sources within the scope, and adds their points to `request`.
+Locations PooledSession::give_points(const PointsPtr& points, WorkerRequest& request) const {
+  if (!points->shown.empty()) request.points_number = commons_.surveys.lend(points);
+  if (caller_.scope.sources.empty()) {
+    request.points = points->shown;
+    return points->sources;
+  }
   auto some = std::make_shared<std::vector<SourceLocation>>();
-  std::ranges::copy_if(*all, std::back_inserter(*some), [&](const SourceLocation& location) {
-    return caller_.scope.has_source(location.source);
-  });
+  request.points.clear();
+  for (size_t index = 0; index < points->sources->size(); ++index) {
+    if (!caller_.scope.has_source((*points->sources)[index].source)) continue;
+    some->push_back((*points->sources)[index]);
+    if (!points->shown.empty()) request.points.push_back(points->shown[index]);
+  }
   return some;
 }
 
 Result<std::string> PooledSession::ask_worker(const WorkerRequest& request) {
   Exchange exchange(*this);
-  WEIR_TRY(exchange.begin(request, [] { return Locations(); }));
+  WEIR_TRY(exchange.begin(request));
   Frame frame;
   WEIR_TRY(exchange.receive(frame));
   return std::move(frame.body);
@@ -294,39 +299,9 @@ Result<std::unique_ptr<Cursor>> PooledSession::open_cursor(SqlRequest asked) {
                : nullptr;
     if (cursor != nullptr) return cursor;
   }
-  WEIR_ASSIGN(auto cursor, open_in_worker(std::move(asked)));
-  if (small) commons_.small.admit(*small, cursor->columns());
-  return cursor;
-}
-
-Result<Locations> PooledSession::locate() const {
-  if (Locations published = commons_.sources.published()) return published;
-  return ask(commons_.runtime, [&sources = commons_.sources] {
-    return std::make_shared<const std::vector<SourceLocation>>(sources.locate());
-  });
-}
-
-// The statement begins with the sources that the node knows, while it has that list confirmed.
-Result<std::unique_ptr<Cursor>> PooledSession::open_in_worker(SqlRequest asked) {
-  const WorkerRequest request = for_worker(WorkerRequest::Verb::execute, std::move(asked));
-  Locations presumed;
-  std::optional<SourcesRollCall> roll_call;
   auto cursor = std::make_unique<WorkerCursor>(*this);
-  Status opened = cursor->open(request, [&]() -> Result<Locations> {
-    if (!roll_call) {
-      WEIR_ASSIGN(presumed, locate());
-      roll_call.emplace(commons_.runtime, commons_.sources);
-    }
-    return presumed;
-  });
-  if (!roll_call || absl::IsCancelled(opened)) return opened;
-  WEIR_TRY(roll_call->await(cursor->directories()));
-  WEIR_ASSIGN(const Locations sources, locate());
-  if (!lists_the_same(*sources, *presumed)) {
-    cursor = std::make_unique<WorkerCursor>(*this);
-    opened = cursor->open(request, [&] { return Result<Locations>(sources); });
-  }
-  WEIR_TRY(opened);
+  WEIR_TRY(cursor->open(for_worker(WorkerRequest::Verb::execute, std::move(asked))));
+  if (small) commons_.small.admit(*small, cursor->columns());
   return cursor;
 }
 
@@ -351,14 +326,13 @@ void KnownZones::add(const std::string& name) {
   names_.insert(name);
 }
 
-SessionCommons::SessionCommons(Runtime& loop, Sources& own_sources, Surveys& surveys,
-                               AccessLog& access_log, const WorkerSetup& setup, size_t workers)
-    : runtime(loop),
-      sources(own_sources),
+SessionCommons::SessionCommons(Sources& own_sources, Surveys& own_surveys, AccessLog& access_log,
+                               const WorkerSetup& setup, size_t workers)
+    : sources(own_sources),
+      surveys(own_surveys),
       log(access_log),
       pool(setup, workers),
-      slow(setup.credentials),
-      small(surveys, own_sources),
+      small(own_surveys, own_sources),
       memory(common_allowance(workers)) {}
 
 std::unique_ptr<Session> open_pooled_session(SessionCommons& commons, Caller caller) {

@@ -1,7 +1,6 @@
 // Sessions whose statements run in a pool of workers, unless they are small.
 #pragma once
 
-#include "sql/server/slow_sources.h"
 #include "sql/server/worker_pool.h"
 #include "sql/small/small_statements.h"
 
@@ -22,14 +21,13 @@ class KnownZones {
 
 // What the sessions of a node share.
 struct SessionCommons {
-  SessionCommons(Runtime& loop, Sources& own_sources, Surveys& surveys, AccessLog& access_log,
+  SessionCommons(Sources& own_sources, Surveys& own_surveys, AccessLog& access_log,
                  const WorkerSetup& setup, size_t workers);
 
-  Runtime& runtime;
   Sources& sources;
+  Surveys& surveys;
   AccessLog& log;
   WorkerPool pool;
-  SlowSources slow;
   SmallStatements small;
   KnownZones zones;
   CommonAllowance memory;

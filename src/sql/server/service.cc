@@ -37,7 +37,7 @@ class Service final : public SqlEngine {
   Service(Host& host, Sources& sources, const WorkerSetup& setup)
       : scans_(host.environment().runtime, sources, host.peer_http(), setup.credentials,
                setup.own_url),
-        commons_(host.environment().runtime, sources, scans_.surveys(), host.access_log(), setup,
+        commons_(sources, scans_.surveys(), host.access_log(), setup,
                  host.settings().get(kWorkers)) {}
 
   Status start() { return commons_.pool.start(); }

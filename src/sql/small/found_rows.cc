@@ -82,20 +82,20 @@ std::optional<std::string_view> FoundSeries::text_of(const Pick& pick) const {
   return tags_json;
 }
 
-Result<FoundRows> gather_rows(const Surveyed& surveyed, const SmallStatement& statement) {
-  const SurveyAnswer& answer = surveyed.answer;
+Result<FoundRows> gather_rows(const std::vector<SourceLocation>& sources,
+                              const SurveyAnswer& answer, const SmallStatement& statement) {
   if (!answer.finds.left.empty()) return too_large("a source is left");
   FoundRows found;
   std::vector<std::string>& notices = found.outcome.notices;
   auto troubled = answer.troubled.begin();
   const auto tell_of_troubled_before = [&](uint32_t source) {
     for (; troubled != answer.troubled.end() && troubled->source < source; ++troubled) {
-      add_notices((*surveyed.sources)[troubled->source].source, troubled->trouble.status,
+      add_notices(sources[troubled->source].source, troubled->trouble.status,
                   troubled->trouble.has_breaks, notices);
     }
   };
   for (const PinsReply::Pin& pin : answer.finds.pins) {
-    const std::string& source = (*surveyed.sources)[pin.source].source;
+    const std::string& source = sources[pin.source].source;
     tell_of_troubled_before(pin.source);
     add_notices(source, pin.reply.status, !pin.reply.breaks.empty(), notices);
     WEIR_TRY(append_pin(source, pin, statement.wanted_cells, found));

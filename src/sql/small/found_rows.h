@@ -26,6 +26,7 @@ struct FoundRows {
 };
 
 // Fails if a source was left, or the rows are many.
-Result<FoundRows> gather_rows(const Surveyed& surveyed, const SmallStatement& statement);
+Result<FoundRows> gather_rows(const std::vector<SourceLocation>& sources,
+                              const SurveyAnswer& answer, const SmallStatement& statement);
 
 }  // namespace weir

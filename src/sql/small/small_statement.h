@@ -2,7 +2,7 @@
 // names, and then at most a grouping, an order and a limit (docs/use/sql.md#small-statements).
 #pragma once
 
-#include "query/points/barrier.h"
+#include "query/protocol.h"
 #include "sql/protocol/scan_columns.h"
 #include "sql/protocol/session.h"
 

@@ -46,7 +46,10 @@ void SmallStatements::admit(const SmallStatement& statement,
   const auto shows = [](const Pick& pick, const ColumnInfo& column) {
     return pick.type() == column.type && column.scale == 0;
   };
-  if (find(statement.outline) || !std::ranges::equal(statement.picks, columns, shows)) return;
+  // A plant has no points.
+  if (sources_.published() == nullptr || find(statement.outline) ||
+      !std::ranges::equal(statement.picks, columns, shows))
+    return;
   // The names of its columns are no longer than it is.
   const size_t bytes = 2 * statement.outline.size() + (columns.size() + 1) * kBytesPerEntry;
   const std::scoped_lock lock(mutex_);
@@ -62,18 +65,17 @@ Result<std::optional<SmallAnswer>> SmallStatements::answer(const SmallStatement&
                                                            int64_t now_ns, const TokenScope& scope,
                                                            absl::FunctionRef<Status()> may_go_on) {
   const std::shared_ptr<Outline> outline = find(statement.outline);
-  const Locations presumed = sources_.published();
-  if (outline == nullptr || presumed == nullptr) return std::nullopt;
+  if (outline == nullptr) return std::nullopt;
   if (outline->to_skip > 0) {
     --outline->to_skip;
     return std::nullopt;
   }
-  const SensorsVersion sensors = sensors_of(*presumed);
-  SurveyQuestion question = question_for(statement, now_ns, scope, sensors);
-  if (surveys_.is_stuck(question.sources)) return std::nullopt;
-  WEIR_ASSIGN(const Surveyed surveyed, surveys_.ask(std::move(question), may_go_on));
-  if (surveyed.has_lost_holder) return std::nullopt;
-  Result<SmallAnswer> answer = put_together(surveyed, statement, sensors);
+  WEIR_ASSIGN(const PointsPtr points, confirm_points(sources_));
+  const SurveyQuestion question =
+      question_for(statement, now_ns, scope, sensors_of(*points->sources));
+  WEIR_ASSIGN(const SurveyAnswer surveyed, surveys_.ask(points, question, may_go_on));
+  if (!surveyed.finds.unread.empty()) return std::nullopt;
+  Result<SmallAnswer> answer = put_together(*points, surveyed, statement);
   if (!answer.ok()) {
     const int misses = outline->misses;
     outline->to_skip = (1 << misses) - 1;
@@ -86,19 +88,19 @@ Result<std::optional<SmallAnswer>> SmallStatements::answer(const SmallStatement&
   return *std::move(answer);
 }
 
-Result<SmallAnswer> SmallStatements::put_together(const Surveyed& surveyed,
-                                                  const SmallStatement& statement,
-                                                  SensorsVersion sensors) {
-  if (sensors_of(*surveyed.sources) != sensors) return unavailable("the sensor catalog is new");
+Result<SmallAnswer> SmallStatements::put_together(const Points& points,
+                                                  const SurveyAnswer& surveyed,
+                                                  const SmallStatement& statement) {
   // A worker would pin the other end too, and name it in the scan.
-  if (follows_aliases(statement.kind) && has_linked_source(surveyed, sensors))
+  if (follows_aliases(statement.kind) && has_linked_source(points, surveyed))
     return too_large("an alias may lead to another source");
-  WEIR_ASSIGN(FoundRows found, gather_rows(surveyed, statement));
+  WEIR_ASSIGN(FoundRows found, gather_rows(*points.sources, surveyed, statement));
   WEIR_ASSIGN(std::vector<std::string> batches, encode_batches(found, statement));
   return SmallAnswer{.batches = std::move(batches), .outcome = std::move(found.outcome)};
 }
 
-bool SmallStatements::has_linked_source(const Surveyed& surveyed, SensorsVersion sensors) {
+bool SmallStatements::has_linked_source(const Points& points, const SurveyAnswer& surveyed) {
+  const SensorsVersion sensors = sensors_of(*points.sources);
   const std::scoped_lock lock(links_mutex_);
   if (linked_in_ != sensors) {
     const Result<SensorHistory::CatalogPtr> catalog = sources_.sensors().catalog(sensors);
@@ -107,8 +109,8 @@ bool SmallStatements::has_linked_source(const Surveyed& surveyed, SensorsVersion
     linked_.clear();
     for (const auto& [from, to] : (*catalog)->linked_sources()) linked_.insert({from, to});
   }
-  return std::ranges::any_of(surveyed.answer.finds.pins, [&](const PinsReply::Pin& pin) {
-    return linked_.contains((*surveyed.sources)[pin.source].source);
+  return std::ranges::any_of(surveyed.finds.pins, [&](const PinsReply::Pin& pin) {
+    return linked_.contains((*points.sources)[pin.source].source);
   });
 }
 

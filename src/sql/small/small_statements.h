@@ -24,8 +24,7 @@ struct SmallAnswer {
 // Thread-safe.
 class SmallStatements {
  public:
-  SmallStatements(Surveys& surveys, const Sources& sources)
-      : surveys_(surveys), sources_(sources) {}
+  SmallStatements(Surveys& surveys, Sources& sources) : surveys_(surveys), sources_(sources) {}
 
   // Blocks. Nothing if a worker must answer it. An error is that of `may_go_on`, or says that this
   // node can answer no statement just now.
@@ -46,12 +45,12 @@ class SmallStatements {
   };
 
   std::shared_ptr<Outline> find(const std::string& outline);
-  Result<SmallAnswer> put_together(const Surveyed& surveyed, const SmallStatement& statement,
-                                   SensorsVersion sensors);
-  bool has_linked_source(const Surveyed& surveyed, SensorsVersion sensors);
+  Result<SmallAnswer> put_together(const Points& points, const SurveyAnswer& surveyed,
+                                   const SmallStatement& statement);
+  bool has_linked_source(const Points& points, const SurveyAnswer& surveyed);
 
   Surveys& surveys_;
-  const Sources& sources_;
+  Sources& sources_;
   std::atomic<uint64_t> answered_ = 0;
   std::shared_mutex mutex_;
   absl::flat_hash_map<std::string, std::shared_ptr<Outline>> outlines_;

@@ -14,13 +14,12 @@ constexpr const char* kStateName = "weir";
 constexpr size_t kPinsAtOnce = 16;
 constexpr Duration kOwnNodePatience = 5s;
 
-// Whether it is for a few series. Any source may refuse a bill for what it has yet to deliver.
-bool suits_survey(const PinRequest& request) {
-  if (!request.is_only_scan || !request.early_scan || !request.names) return false;
-  const NameMatch& match = request.names->match;
-  return (match.keys ||
-          !std::ranges::all_of(match.key_parts, &std::string::empty, &NameMatch::KeyPart::tag)) &&
-         metering_of(request.early_scan->kind) == nullptr;
+// Whether its scan is the only one, and of a few series.
+bool suits_visits(const PinRequest& request) {
+  const NameMatch& match = request.names.value().match;
+  return request.is_only_scan &&
+         (match.keys ||
+          !std::ranges::all_of(match.key_parts, &std::string::empty, &NameMatch::KeyPart::tag));
 }
 
 }  // namespace
@@ -34,8 +33,8 @@ SeriesId NamedView::series_count() const {
 
 duckdb::shared_ptr<Query> Query::begin(duckdb::ClientContext& context, World& world,
                                        const std::vector<SourceLocation>& sources,
-                                       const TokenScope& scope) {
-  return context.registered_state->GetOrCreate<Query>(kStateName, world, sources, scope);
+                                       const WorkerRequest& request) {
+  return context.registered_state->GetOrCreate<Query>(kStateName, world, sources, request);
 }
 
 void Query::end(duckdb::ClientContext& context) { context.registered_state->Remove(kStateName); }
@@ -46,8 +45,12 @@ Query& Query::of(duckdb::ClientContext& context) {
   return *query;
 }
 
-Query::Query(World& world, const std::vector<SourceLocation>& sources, TokenScope scope)
-    : world_(world), sources_(sources), scope_(std::move(scope)) {}
+Query::Query(World& world, const std::vector<SourceLocation>& sources, const WorkerRequest& request)
+    : world_(world),
+      sources_(sources),
+      points_(request.points),
+      points_number_(request.points_number),
+      scope_(request.scope) {}
 
 Query::~Query() {
   world_.links.release_together([&] { views_.clear(); });
@@ -68,25 +71,34 @@ Result<const SourceLocation*> Query::location_of(const std::string& source) cons
   return refused("the mark names {}, which is not a source here", source);
 }
 
-// Gives the sources that may have series that match. Those that it leaves have no snapshot yet.
-std::optional<std::vector<std::string>> Query::survey(const PinRequest& request) {
-  for (const SourceLocation& location : sources_) {
-    if (!world_.links.impatience().check(location.source).ok()) return {};
-  }
+std::optional<ShownPoint> Query::point_of(const SourceLocation& location) const {
+  if (points_.empty()) return {};
+  return points_.at(&location - sources_.data());
+}
+
+// Gives those of `sources` that may have series that match. Some may have no snapshot yet.
+std::optional<std::vector<std::string>> Query::survey(const std::vector<std::string>& sources,
+                                                      PinRequest request) {
+  if (!suits_visits(request)) request.early_scan.reset();
+  request.lease = world_.setup.time_limit;
+  const bool are_all = sources.size() == sources_.size() && scope_.sources.empty();
   Result<SurveyAnswer> answer = world_.links.ask<SurveyAnswer>(
-      world_.setup.own_url, JoinSurveyRequest{request}, kOwnNodePatience);
-  // Sources are only ever added.
-  if (!answer.ok() || answer->source_count != sources_.size()) return {};
-  surveyed_directories_ = std::move(answer->directories);
+      world_.setup.own_url,
+      JoinSurveyRequest{request, are_all ? WantedSources() : sources, points_number_},
+      kOwnNodePatience);
+  if (!answer.ok()) return {};
   std::vector<std::string> found;
-  for (const uint32_t source : answer->finds.left) found.push_back(sources_.at(source).source);
+  for (const uint32_t source : answer->finds.left) found.push_back(sources.at(source));
+  for (const uint32_t source : answer->finds.unread) found.push_back(sources.at(source));
   for (PinsReply::Pin& pin : answer->finds.pins) {
-    const SourceLocation& location = sources_.at(pin.source);
-    views_[found.emplace_back(location.source)].snapshot = RemoteSnapshot::adopt(
+    const SourceLocation& location = *take(location_of(sources.at(pin.source)));
+    request.source = found.emplace_back(location.source);
+    request.point = point_of(location);
+    views_[location.source].snapshot = RemoteSnapshot::adopt(
         world_.links, location, request, {.replica = 0, .pinned = std::move(pin)});
   }
   for (auto& [source, trouble] : answer->troubled)
-    troubled_[sources_.at(source).source] = std::move(trouble);
+    troubled_[sources.at(source)] = std::move(trouble);
   pinned_ += answer->finds.pins.size() + troubled_.size();
   std::ranges::sort(found);
   return found;
@@ -97,9 +109,8 @@ void Query::pin_all(PinsRequest wanted) {
   wanted.common.lease = world_.setup.time_limit;
   std::vector<const SourceLocation*> locations;
   std::vector<SourceView*> views;
-  for (const PinsRequest::Source& source : wanted.sources) {
-    if (Status waits = world_.links.impatience().check(source.name); !waits.ok()) fail(waits);
-    locations.push_back(take(location_of(source.name)));
+  for (PinsRequest::Source& source : wanted.sources) {
+    source.point = point_of(*locations.emplace_back(take(location_of(source.name))));
     views.push_back(&views_[source.name]);
   }
   std::vector<GroupPin> pins = views.size() > 1 ? pin_in_groups(world_.links, locations, wanted)
@@ -119,8 +130,10 @@ void Query::pin_all(PinsRequest wanted) {
     const size_t index = left[task];
     PinRequest own = wanted.common;
     wanted.aim(own, wanted.sources[index]);
-    WEIR_ASSIGN(views[index]->snapshot, RemoteSnapshot::pin(world_.links, *locations[index],
-                                                            std::move(own), pins[index].replica));
+    auto pinned =
+        RemoteSnapshot::pin(world_.links, *locations[index], std::move(own), pins[index].replica);
+    if (absl::IsUnavailable(pinned.status())) lacks_a_source_ = true;
+    WEIR_ASSIGN(views[index]->snapshot, std::move(pinned));
     return ok();
   });
   pinned_ += views.size();
@@ -210,9 +223,9 @@ std::vector<NamedView> Query::pin_with_names(const std::vector<std::string>& sou
                                   .early_scan = early_scan(nullptr),
                                   .now_ns = needs.now_ns,
                                   .is_only_scan = has_one_scan}};
-  const bool surveys = sources.size() > 1 && sources.size() == sources_.size() &&
-                       !needs.names_sources && scope_.is_whole() && suits_survey(unpinned.common);
-  const auto found = surveys ? survey(unpinned.common) : std::nullopt;
+  const bool surveys = !points_.empty() && sources.size() > 1 && names.match.is_indexed() &&
+                       !needs.names_sources && !needs.is_bill;
+  const auto found = surveys ? survey(sources, unpinned.common) : std::nullopt;
   std::vector<SourceView*> views;
   for (const std::string& source : found ? *found : sources) {
     if (views.emplace_back(&views_[source])->snapshot) continue;
@@ -334,17 +347,6 @@ void Query::fail_scan(const Status& error) {
 Status Query::failure() {
   const std::scoped_lock lock(failure_mutex_);
   return failure_;
-}
-
-DirectoryStates Query::directories() {
-  const std::scoped_lock lock(pin_mutex_);
-  DirectoryStates all = surveyed_directories_;
-  for (const auto& [source, view] : views_) {
-    if (!view.snapshot) continue;
-    const DirectoryStates& own = view.snapshot->facts().directories;
-    all.insert(own.begin(), own.end());
-  }
-  return all;
 }
 
 QueryOutcome Query::outcome() {

@@ -41,6 +41,7 @@ struct Needs {
   std::function<std::vector<SeriesId>(NameTable&, SeriesId)> select;
   int64_t now_ns = 0;          // as in PinRequest
   bool names_sources = false;  // which the answer then lists, even without a series that matches
+  bool is_bill = false;        // so any source may refuse it for what it has yet to deliver
 };
 
 struct NamedView {
@@ -57,10 +58,10 @@ class Query final : public duckdb::ClientContextState {
  public:
   static duckdb::shared_ptr<Query> begin(duckdb::ClientContext& context, World& world,
                                          const std::vector<SourceLocation>& sources,
-                                         const TokenScope& scope);
+                                         const WorkerRequest& request);
   static void end(duckdb::ClientContext& context);
   static Query& of(duckdb::ClientContext& context);
-  Query(World& world, const std::vector<SourceLocation>& sources, TokenScope scope);
+  Query(World& world, const std::vector<SourceLocation>& sources, const WorkerRequest& request);
   ~Query() override;
 
   std::vector<std::string> source_names() const;
@@ -94,6 +95,8 @@ class Query final : public duckdb::ClientContextState {
 
   Status failure();
   bool lost_a_scan() const { return lost_a_scan_; }
+  // Whether it has failed since no replica could read a source, as one may at a later point.
+  bool lacks_a_source() const { return lacks_a_source_ || lost_a_scan_; }
   QueryOutcome outcome();
   // Those of `outcome`.
   std::vector<std::string> notices();
@@ -102,8 +105,6 @@ class Query final : public duckdb::ClientContextState {
     return pinned_ + (passed_over ? 1 : 0) + (withheld_back_fill ? 1 : 0) +
            (may_lack_marks ? 1 : 0);
   }
-  // From the pins so far.
-  DirectoryStates directories();
 
   bool has_one_scan = false;
   // Those that a UNION may read only after its first rows have left.
@@ -121,22 +122,26 @@ class Query final : public duckdb::ClientContextState {
                                         const NamesWanted& names, const Needs& needs);
   void fetch_names(std::vector<NamedView>& views, const NamesWanted& wanted, const Needs& needs);
   void narrow(NamedView& view, const Needs& needs);
-  std::optional<std::vector<std::string>> survey(const PinRequest& request);
+  std::optional<std::vector<std::string>> survey(const std::vector<std::string>& sources,
+                                                 PinRequest request);
+  std::optional<ShownPoint> point_of(const SourceLocation& location) const;
   void pin_all(PinsRequest wanted);
   Result<NamedView> open_one(Names names, SourceView& view);
 
   World& world_;
   const std::vector<SourceLocation>& sources_;
+  const std::vector<ShownPoint> points_;  // these two as in WorkerRequest
+  const uint64_t points_number_;
   const TokenScope scope_;
   std::mutex pin_mutex_;
   std::map<std::string, SourceView> views_;
   std::map<std::string, SourceTrouble> troubled_;  // from a survey; they have no view
-  DirectoryStates surveyed_directories_;
   std::atomic<size_t> pinned_ = 0;
   std::mutex links_mutex_;
   std::mutex failure_mutex_;
   Status failure_;
   std::atomic<bool> lost_a_scan_ = false;
+  std::atomic<bool> lacks_a_source_ = false;
 };
 
 }  // namespace weir

@@ -52,7 +52,8 @@ Status add_others(Query& query, const ScanUse& use, const std::string& source,
     const int64_t through_ns =
         delivered.is_retired ? INT64_MAX : delivered.complete_through_ns.value_or(INT64_MIN);
     request.others.push_back({*location, aimed.as_of, aimed.registered, aimed.erasure,
-                              aimed.history, !facts.breaks.empty(), through_ns, aimed.complete_ns});
+                              aimed.history, !facts.breaks.empty(), through_ns, aimed.complete_ns,
+                              view->snapshot->point()});
   }
   return ok();
 }

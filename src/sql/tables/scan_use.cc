@@ -150,7 +150,8 @@ unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
   };
   const std::vector<NamedView> views =
       query.open(sources, {filters.name_match(), early_scan, select, statement_time_ns(context),
-                           use.filters.names_sources() || use.mark || use.since});
+                           use.filters.names_sources() || use.mark || use.since,
+                           use.kind && metering_of(*use.kind) != nullptr});
   size_t sources_to_share = 0;
   for (const NamedView& view : views) {
     Result<ScanRequest> request = plan_source(context, use, filters, view);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "span/reader.h"
+#include "span/short_reads.h"
 #include "store/cold/cold_file.h"
 
 namespace weir::storage {
@@ -59,7 +60,7 @@ bool KnownNames::has(const NamedSeries& named) const {
 }
 
 Status Stored::blame(const Status& failure) const {
-  if (!file || (cold && absl::IsUnavailable(failure))) return failure;
+  if (!file || (cold && absl::IsUnavailable(failure)) || ShortReads::has_refused()) return failure;
   file->suspect();
   if (cold) cold->forget_cached();
   return at(cold ? cold->object().key : file->path(), failure);

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "base/record_file.h"
+#include "span/short_reads.h"
 #include "store/cold/cold_file.h"
 
 namespace weir::storage {
@@ -63,6 +64,7 @@ std::string RollupName::text() const {
 }
 
 auto Rollup::open() const -> Result<const Opened*> {
+  WEIR_TRY(ShortReads::check_disk_is_in_reach());
   const std::lock_guard lock(mutex_);
   if (opened_) return &*opened_;
   WEIR_ASSIGN(uint64_t end, file_->size());
