@@ -18,16 +18,37 @@ constexpr Duration kDiskPatience = 250ms;
 constexpr Duration kCloseWithin = 2s;
 constexpr Duration kDay = 24h;
 constexpr uint64_t kFilesInFullLog = 256;
+constexpr size_t kLineBytesUsual = 400;
 constexpr std::string_view kSecretStart = "weir_";
 constexpr std::string_view kSuffix = ".jsonl";
 constexpr std::string_view kLineStart = R"({"time":")";
 
-// These sort as texts.
-std::string spell_time(absl::Time time) {
-  return absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", time, absl::UTCTimeZone());
+// These sort as texts. Spelling a date takes as long as all the rest of a line.
+void append_line_start(absl::Time time, std::string& line) {
+  thread_local absl::Time second = absl::InfinitePast();
+  thread_local std::string spelled;
+  if (time < second || time >= second + absl::Seconds(1)) {
+    second = absl::FromUnixSeconds(absl::ToUnixSeconds(time));
+    spelled = absl::FormatTime("%Y-%m-%dT%H:%M:%S", second, absl::UTCTimeZone());
+  }
+  fmt::format_to(std::back_inserter(line), "{}{}.{:06}Z", kLineStart, spelled,
+                 absl::ToInt64Microseconds(time - second));
 }
 
-std::string line_start_at(absl::Time time) { return std::string(kLineStart) + spell_time(time); }
+std::string line_start_at(absl::Time time) {
+  std::string start;
+  append_line_start(time, start);
+  return start;
+}
+
+void append_line(std::string_view members, std::string& lines) {
+  append_line_start(absl::Now(), lines);
+  ((lines += '"') += members) += "}\n";
+}
+
+void append_member(std::string_view name, std::string_view text, std::string& members) {
+  (((members += ",\"") += name) += "\":") += boost::json::serialize(boost::json::string_view(text));
+}
 
 size_t digits_in(std::string_view word) {
   return std::ranges::count_if(word, absl::ascii_isxdigit);
@@ -62,11 +83,13 @@ AccessLog::Statement::Statement(AccessLog& log, const Caller& caller, std::strin
                                 std::string_view parameters)
     : log_(log), caller_(caller) {
   if (log_.bytes_max_ == 0) return;
-  details_["statement"] = without_secrets(text);
-  if (!parameters.empty()) details_["parameters"] = without_secrets(parameters);
-  boost::json::object if_crashed = details_;
-  if_crashed["error"] = "the node crashed";
-  id_ = log_.note_begun({caller.token, log_.line_of(caller, "statement", if_crashed)});
+  members_ = log_.members_of(caller, "statement");
+  append_member("statement", without_secrets(text), members_);
+  if (!parameters.empty()) append_member("parameters", without_secrets(parameters), members_);
+  BegunStatements::Line if_crashed{caller.token};
+  if_crashed.text.reserve(members_.size() + kLineBytesUsual);
+  append_line(members_ + R"(,"error":"the node crashed")", if_crashed.text);
+  id_ = log_.note_begun(std::move(if_crashed));
   const std::scoped_lock lock(log_.statements_mutex_);
   log_.statements_.insert(this);
 }
@@ -111,10 +134,10 @@ void AccessLog::Statement::end(const Status& outcome) {
 }
 
 void AccessLog::Statement::write(const Status& outcome) {
-  details_["rows"] = rows_.load();
-  details_["ms"] = (monotonic_now() - began_at_) / 1ms;
-  if (!outcome.ok()) details_["error"] = safe_text(message_of(outcome));
-  log_.add_whole(caller_, "statement", std::exchange(details_, {}), id_);
+  fmt::format_to(std::back_inserter(members_), R"(,"rows":{},"ms":{})", rows_.load(),
+                 (monotonic_now() - began_at_) / 1ms);
+  if (!outcome.ok()) append_member("error", safe_text(message_of(outcome)), members_);
+  log_.add_line(caller_.token, members_, id_);
 }
 
 AccessLog::AccessLog(FileSystem& fs, std::string folder, std::string node, uint64_t bytes_max)
@@ -126,38 +149,41 @@ AccessLog::AccessLog(FileSystem& fs, std::string folder, std::string node, uint6
 
 void AccessLog::add(const Caller& caller, std::string_view event,
                     const boost::json::object& details) {
-  boost::json::object safe = details;
-  for (auto& detail : safe) {
-    if (detail.value().is_string()) detail.value() = safe_text(detail.value().get_string());
+  std::string members = members_of(caller, event);
+  for (const auto& [name, value] : details) {
+    if (value.is_string()) {
+      append_member(name, safe_text(value.get_string()), members);
+    } else {
+      members += fmt::format(R"(,"{}":{})", std::string_view(name), serialize(value));
+    }
   }
-  add_whole(caller, event, safe);
+  add_line(caller.token, members);
 }
 
-std::string AccessLog::line_of(const Caller& caller, std::string_view event,
-                               const boost::json::object& details) const {
-  boost::json::object entry{{"time", spell_time(absl::Now())},
-                            {"node", node_},
-                            {"event", event},
-                            {"token", caller.token},
-                            {"address", caller.address},
-                            {"protocol", caller.protocol}};
-  for (const auto& [name, value] : details) entry[name] = value;
-  return serialize(entry) + '\n';
+// Each with the comma before it.
+std::string AccessLog::members_of(const Caller& caller, std::string_view event) const {
+  std::string members;
+  members.reserve(kLineBytesUsual);
+  append_member("node", node_, members);
+  append_member("event", event, members);
+  append_member("token", caller.token, members);
+  append_member("address", caller.address, members);
+  append_member("protocol", caller.protocol, members);
+  return members;
 }
 
-void AccessLog::add_whole(const Caller& caller, std::string_view event,
-                          const boost::json::object& details, std::optional<uint64_t> statement) {
+void AccessLog::add_line(const std::string& token, std::string_view members,
+                         std::optional<uint64_t> statement) {
   if (bytes_max_ == 0) return;
-  const std::string line = line_of(caller, event, details);
   const std::scoped_lock lock(waiting_mutex_);
   // So a disk that hangs costs no more memory than the waiting lines.
   if (statement && begun_.erase(*statement) == 0) ended_.push_back(*statement);
   if (waiting_.empty()) has_waiting_.notify_one();
-  if (std::string& lines = waiting_[caller.token]; lines.size() < kWaitingBytesMax) {
-    lines += line;
+  if (std::string& lines = waiting_[token]; lines.size() < kWaitingBytesMax) {
+    append_line(members, lines);
   } else {
     ++lost_lines_;
-    flooded_at_[caller.token] = monotonic_now();
+    flooded_at_[token] = monotonic_now();
   }
 }
 
@@ -223,7 +249,7 @@ void AccessLog::write_waiting(bool with_lines) {
   const std::scoped_lock writing(files_mutex_);
   std::unique_lock lock(waiting_mutex_);
   const auto waiting = with_lines ? std::exchange(waiting_, {}) : decltype(waiting_)();
-  const BegunStatements::Lines begun = std::exchange(begun_, {});
+  BegunStatements::Lines begun = std::exchange(begun_, {});
   const std::vector<uint64_t> ended =
       with_lines ? std::exchange(ended_, {}) : std::vector<uint64_t>();
   const uint64_t last_id = last_id_;
@@ -243,7 +269,7 @@ void AccessLog::write_waiting(bool with_lines) {
   if (!begun.empty() || !ended.empty()) {
     // What an earlier process left in that file must be logged first.
     const Status found = find_files();
-    written.Update(found.ok() ? under_way_.update(begun, ended) : found);
+    written.Update(found.ok() ? under_way_.update(std::move(begun), ended) : found);
   }
   lock.lock();
   writing_since_.reset();

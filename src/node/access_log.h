@@ -53,7 +53,7 @@ class AccessLog {
     const Duration began_at_ = monotonic_now();
     uint64_t id_ = 0;
     Status is_shown_;
-    boost::json::object details_;
+    std::string members_;  // of its line, as far as they are known
     std::atomic<uint64_t> rows_ = 0;
   };
 
@@ -80,10 +80,9 @@ class AccessLog {
     bool may_append = false;  // the last is known to end with a whole line
   };
 
-  std::string line_of(const Caller& caller, std::string_view event,
-                      const boost::json::object& details) const;
-  void add_whole(const Caller& caller, std::string_view event, const boost::json::object& details,
-                 std::optional<uint64_t> statement = {});
+  std::string members_of(const Caller& caller, std::string_view event) const;
+  void add_line(const std::string& token, std::string_view members,
+                std::optional<uint64_t> statement = {});
   uint64_t note_begun(BegunStatements::Line line);
   bool has_work() const { return !waiting_.empty() || !begun_.empty(); }
   bool reaches_back_a_day(const std::string& token, const Files& files) const;

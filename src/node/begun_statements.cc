@@ -1,6 +1,7 @@
 #include "node/begun_statements.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
 
 namespace weir {
@@ -11,7 +12,7 @@ constexpr uint64_t kSlackBytes = 256 << 10;
 std::string records_of(const BegunStatements::Lines& lines) {
   std::string records;
   for (const auto& [id, line] : lines)
-    records += fmt::format("{} {} {}", id, line.token, line.text);
+    absl::StrAppend(&records, id, " ", line.token, " ", line.text);
   return records;
 }
 
@@ -36,12 +37,12 @@ Result<BegunStatements::Lines> BegunStatements::read_left_over() const {
   return lines;
 }
 
-Status BegunStatements::update(const Lines& begun, const std::vector<uint64_t>& logged) {
+Status BegunStatements::update(Lines begun, const std::vector<uint64_t>& logged) {
   std::string records = records_of(begun);
-  lines_.insert(begun.begin(), begun.end());
+  lines_.merge(begun);
   for (const uint64_t id : logged) {
     lines_.erase(id);
-    records += fmt::format("{}\n", id);
+    absl::StrAppend(&records, id, "\n");
   }
   if (file_ == nullptr || bytes_ > rewrite_at_bytes_) return rewrite();
   Status written = file_->write(bytes_, records);

@@ -24,7 +24,7 @@ class BegunStatements {
 
   // What an earlier process has left. The first `update` replaces it.
   Result<Lines> read_left_over() const;
-  Status update(const Lines& begun, const std::vector<uint64_t>& logged);
+  Status update(Lines begun, const std::vector<uint64_t>& logged);
 
  private:
   Status rewrite();
