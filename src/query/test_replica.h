@@ -79,6 +79,7 @@ class Replica final : public Sources {
   ReplicaAddress address() const { return {url_, url_}; }
   uint64_t names_given() const { return service_.names_given(); }
   Surveys& surveys() { return service_.surveys(); }
+  SnapshotPtr shown() const { return snapshot_; }
   void show(SnapshotPtr snapshot) { snapshot_ = std::move(snapshot); }
   void crash() { http_.reset(); }
 

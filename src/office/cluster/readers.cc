@@ -7,11 +7,15 @@
 namespace weir::office {
 namespace {
 
+// Later than its reports are due, a node is taken to be down. It is still asked now and then.
+constexpr Duration kDownAfterLate = 700ms;
+
 // Least for a replica that can answer soonest: open, lately heard from, without a gap, and quick.
 auto handicap(const Roster& roster, const PathWatch& paths, const NodeName& node,
               const std::string& source, Duration late) {
   const ReplicaReport* report = roster.replica_on(node, source);
-  return std::tuple(!roster.is_up(node), report == nullptr || report->state != ReplicaState::open,
+  return std::tuple(roster.silent_for(node) >= late + kDownAfterLate,
+                    report == nullptr || report->state != ReplicaState::open,
                     roster.silent_for(node) >= late,
                     report == nullptr || report->chain.state != ChainState::live,
                     report == nullptr || report->copies_later,
@@ -80,7 +84,7 @@ void Readers::adopt(const Directory& directory, const std::map<NodeName, NodeRec
   is_published_ = false;
   node_faults_.clear();
   // No node is in this state, so all chains are ranked next.
-  for (const auto& [node, record] : nodes) node_faults_[node] = {true, true, true, true};
+  for (const auto& [node, record] : nodes) node_faults_[node] = {true, true, true, true, true};
 }
 
 void Readers::rank_chain(size_t index, const Roster& roster, const PathWatch& paths,
@@ -125,7 +129,8 @@ void Readers::rank(const Roster& roster, const PathWatch& paths, Duration report
   for (auto& [node, known] : node_faults_) {
     const NodeReport* report = roster.report_of(node);
     const std::array faults{report == nullptr, report != nullptr && report->disk_is_slow,
-                            roster.silent_for(node) >= late, paths.is_slow(node)};
+                            roster.silent_for(node) >= late,
+                            roster.silent_for(node) >= late + kDownAfterLate, paths.is_slow(node)};
     ranks_all |= std::exchange(known, faults) != faults;
   }
   if (ranks_all) {

@@ -50,7 +50,7 @@ class Readers {
   std::vector<SourceLocation> ranked_;
   bool is_published_ = false;  // `ranked_`
   std::atomic<Locations> published_ = std::make_shared<const std::vector<SourceLocation>>();
-  std::map<NodeName, std::array<bool, 4>> node_faults_;  // as of the last ranking
+  std::map<NodeName, std::array<bool, 5>> node_faults_;  // as of the last ranking
   board::BoardPtr board_;  // of `points_`, which is null once anything else has changed
   PointsPtr points_;
 };

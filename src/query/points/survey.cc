@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kPollInterval = 50ms;
 // They have the node's own priority, so a crowd of them would keep the processor from its loop.
 constexpr int kOwnScansMax = 4;
+// A statement over more is spread evenly over the nodes, which then scan side by side.
+constexpr size_t kNearChainsMax = 16;
 
 // A source may refuse a scan for what it has yet to deliver, even one that has no such series.
 bool may_refuse(const SourceStatus& status, const PinRequest& statement) {
@@ -160,13 +162,14 @@ auto Surveys::pick(const PointsPtr& points, const SurveyQuestion& question, Surv
 }
 
 // This node's own replica needs no message. The others come in the order that all nodes share.
-const ReplicaAddress* Surveys::next_holder(const SourceLocation& location, Due& due) {
+const ReplicaAddress* Surveys::next_holder(const SourceLocation& location, bool prefers_own,
+                                           Due& due) {
   const std::vector<ReplicaAddress>& replicas = location.replicas;
   std::optional<std::tuple<bool, bool, size_t>> best;
   for (size_t index = 0; index < replicas.size(); ++index) {
     const ReplicaAddress& replica = replicas[index];
     if ((due.tried >> index & 1) != 0 || replica.fitness == Fitness::down) continue;
-    const bool is_near = replica.fitness == Fitness::best && replica.url == own_url_;
+    const bool is_near = prefers_own && replica.fitness == Fitness::best && replica.url == own_url_;
     if (best && *best < std::tuple(false, !is_near, index)) continue;
     const std::tuple rank(couriers_.is_failing(replica.url), !is_near, index);
     if (!best || rank < *best) best = rank;
@@ -183,7 +186,7 @@ auto Surveys::begin_round(const Points& points, const SurveyQuestion& question,
   std::vector<std::pair<const std::string*, Visit>> visits;
   for (Due& due : all) {
     const SourceLocation& location = (*points.sources)[due.source];
-    const ReplicaAddress* holder = next_holder(location, due);
+    const ReplicaAddress* holder = next_holder(location, all.size() <= kNearChainsMax, due);
     if (holder == nullptr) {
       finds.unread.push_back(due.source);
       continue;

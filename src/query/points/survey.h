@@ -51,7 +51,7 @@ class Surveys {
 
   std::vector<Due> pick(const PointsPtr& points, const SurveyQuestion& question,
                         SurveyAnswer& answer);
-  const ReplicaAddress* next_holder(const SourceLocation& location, Due& due);
+  const ReplicaAddress* next_holder(const SourceLocation& location, bool prefers_own, Due& due);
   std::shared_ptr<Round> begin_round(const Points& points, const SurveyQuestion& question,
                                      std::vector<Due> all, SurveyFinds& finds);
   std::optional<SurveyFinds> try_on_this_thread(const Visit& visit);

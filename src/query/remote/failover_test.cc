@@ -16,7 +16,7 @@ class FailoverTest : public testing::Test, protected BrokenSource {
   // Kills `victim` after the first page. Counts the rows by series id and tag.
   using Tally = std::map<std::pair<SeriesId, uint64_t>, int64_t>;
   static Result<Tally> tally(RemoteSnapshot& snapshot, Replica& victim) {
-    const SnapshotPtr held = victim.peek("s01");
+    const SnapshotPtr held = victim.shown();
     RemoteScan scan(
         snapshot, {.selection = {.series = {0, 1, 2, 3}}, .wanted_cells = 1},
         {snapshot.facts().catalog_id, std::bind_front(&Catalog::name, &held->catalog())});

@@ -90,7 +90,7 @@ bool NodeGroups::regroup(absl::FunctionRef<bool(size_t)> is_done) {
 }
 
 Duration NodeGroups::patience() const {
-  return rounds_ > kRounds ? ReplicaLinks::kSecondPatience : ReplicaLinks::kFirstPatience;
+  return rounds_ > kRounds ? ReplicaLinks::kSecondPatience : links_.first_patience();
 }
 
 }  // namespace

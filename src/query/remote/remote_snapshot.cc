@@ -104,9 +104,9 @@ Result<PinReply> RemoteSnapshot::pin_somewhere(std::optional<size_t> try_last) {
   const std::vector<ReplicaAddress>& replicas = location_.replicas;
   std::vector<size_t> order(replicas.size());
   std::iota(order.begin(), order.end(), 0);
-  // With a point, the node waits and tries again, so that the statement holds no worker meanwhile.
-  const auto give_up = Clock::now() + (point() ? 0s : kPinEffort);
-  for (Duration pause = 5ms, patience = kPatience;; pause *= 2, patience = kSecondPatience) {
+  const auto give_up = Clock::now() + kPinEffort;
+  for (Duration pause = 5ms, patience = links_.first_patience();;
+       pause *= 2, patience = kSecondPatience) {
     std::ranges::stable_partition(order, [&](size_t replica) {
       return replica != try_last && !links_.failed_lately(replicas[replica].url);
     });
@@ -128,8 +128,9 @@ Result<PinReply> RemoteSnapshot::pin_somewhere(std::optional<size_t> try_last) {
       }
       reasons += fmt::format("; {}: {}", replicas[replica].node, message_of(reply.status()));
     }
-    // Even a slow first round is followed by a second.
-    if (patience > kPatience && Clock::now() + pause > give_up) {
+    // A statement with a point waits in its node, where it holds no worker, but a scan that is
+    // under way cannot. Even a slow first round is then followed by a second.
+    if ((point() && !holder_) || (patience > kPatience && Clock::now() + pause > give_up)) {
       return unavailable("no replica can answer for {}{}", source(), reasons);
     }
     std::this_thread::sleep_for(pause);

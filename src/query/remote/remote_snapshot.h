@@ -12,7 +12,7 @@ namespace weir {
 // Thread-safe. Destroying it releases the pin.
 class RemoteSnapshot {
  public:
-  // Tries each replica twice, or without a point for a few seconds, and then gives `unavailable`.
+  // Tries each replica once, or without a point for a few seconds, and then gives `unavailable`.
   static Result<std::unique_ptr<RemoteSnapshot>> pin(ReplicaLinks& links, SourceLocation location,
                                                      PinRequest request,
                                                      std::optional<size_t> try_last = {});

@@ -132,7 +132,7 @@ TEST_F(RemoteSnapshotTest, AReplicaThatLacksThePointIsPassedOver) {
   EXPECT_EQ(must(pin())->facts().position, ahead.snapshot()->position());
   second.crash();
   EXPECT_TRUE(absl::IsUnavailable(pin().status()));
-  EXPECT_EQ(first.pin_count, 3);  // the node waits for longer, and the worker is free meanwhile
+  EXPECT_EQ(first.pin_count, 2);  // the node tries again, and the worker is free meanwhile
 }
 
 TEST_F(RemoteSnapshotTest, AChainThatIsLostIsRefusedThoughAReplicaWouldAnswer) {

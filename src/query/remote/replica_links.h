@@ -76,8 +76,14 @@ class ReplicaLinks {
   bool failed_lately(const std::string& url) { return suspects().contains(url); }
   std::set<std::string> suspects();
 
-  // While nobody wants the statement's answer any more, all but releases fail as cancelled.
-  void set_abandoned(bool is_abandoned) { is_abandoned_ = is_abandoned; }
+  // A statement is patient once a try has found no replica, since they may be merely slow.
+  void begin_statement(bool is_patient) {
+    is_patient_ = is_patient;
+    is_abandoned_ = false;
+  }
+  Duration first_patience() const { return is_patient_ ? kSecondPatience : kFirstPatience; }
+  // Nobody wants its answer any more, so all but releases fail as cancelled.
+  void abandon_statement() { is_abandoned_ = true; }
   Status check_wanted() const {
     return is_abandoned_ ? absl::CancelledError("the query was abandoned") : ok();
   }
@@ -97,6 +103,7 @@ class ReplicaLinks {
   Status note_failure(const std::string& url, const Status& error);
 
   Credentials credentials_;
+  std::atomic<bool> is_patient_ = false;
   std::atomic<bool> is_abandoned_ = false;
   std::mutex mutex_;
   std::map<std::string, Node> nodes_;

@@ -285,7 +285,7 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
 
 Result<std::string> Database::answer(const WorkerRequest& request, const Send& to_node) {
   ReplicaLinks& links = state_->world.links;
-  links.set_abandoned(false);
+  links.begin_statement(request.is_patient);
   state_->runner->context().interrupted = false;
   const Send send = [&](FrameKind kind, std::string_view body) {
     WEIR_TRY(links.check_wanted());
@@ -307,7 +307,7 @@ Result<std::string> Database::answer(const WorkerRequest& request, const Send& t
 }
 
 void Database::abandon() {
-  state_->world.links.set_abandoned(true);
+  state_->world.links.abandon_statement();
   state_->runner->context().Interrupt();
 }
 

@@ -48,6 +48,7 @@ struct WorkerRequest {
   // Of each source, at an office. An `aborted` answer says that a source could not be read there.
   std::vector<ShownPoint> points;
   uint64_t points_number = 0;  // as in JoinSurveyRequest
+  bool is_patient = false;     // as in ReplicaLinks
 };
 
 struct AnswerHead {

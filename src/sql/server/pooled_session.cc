@@ -138,7 +138,7 @@ class WorkerCursor final : public Cursor {
         charge_(session.rows_allowance_) {}
 
   // While a source cannot be read, the statement waits here, and holds no worker.
-  Status open(const WorkerRequest& request) {
+  Status open(WorkerRequest request) {
     std::optional<Duration> give_up_at;
     for (Duration pause = 5ms;; pause *= 2) {
       WEIR_TRY(exchange_.begin(request));
@@ -151,6 +151,7 @@ class WorkerCursor final : public Cursor {
       loan_.reset();
       if (!give_up_at) give_up_at = monotonic_now() + kSourceWaitMax;
       if (monotonic_now() + pause > give_up_at) return absl::UnavailableError(received.message());
+      request.is_patient = true;
       std::this_thread::sleep_for(pause);
       WEIR_TRY(session_.may_go_on_());
     }

@@ -22,6 +22,12 @@ bool suits_visits(const PinRequest& request) {
           !std::ranges::all_of(match.key_parts, &std::string::empty, &NameMatch::KeyPart::tag));
 }
 
+bool may_soon_be_read(const SourceLocation& location, const std::optional<ShownPoint>& point) {
+  const auto is_up = [](const ReplicaAddress& replica) { return replica.fitness != Fitness::down; };
+  return point && point->standing != board::Standing::lost &&
+         std::ranges::any_of(location.replicas, is_up);
+}
+
 }  // namespace
 
 SeriesId NamedView::series_count() const {
@@ -130,9 +136,10 @@ void Query::pin_all(PinsRequest wanted) {
     const size_t index = left[task];
     PinRequest own = wanted.common;
     wanted.aim(own, wanted.sources[index]);
+    const bool may_wait = may_soon_be_read(*locations[index], own.point);
     auto pinned =
         RemoteSnapshot::pin(world_.links, *locations[index], std::move(own), pins[index].replica);
-    if (absl::IsUnavailable(pinned.status())) lacks_a_source_ = true;
+    if (absl::IsUnavailable(pinned.status()) && may_wait) lacks_a_source_ = true;
     WEIR_ASSIGN(views[index]->snapshot, std::move(pinned));
     return ok();
   });
