@@ -117,20 +117,16 @@ def test_a_survivor_that_restarts_answers_again_without_the_dead_node(cluster):
     assert wait_until(lambda: restarted.sql(query), "answer")["rows"] == [[1]]
 
 
-def test_a_survivor_that_restarts_without_a_witness_waits_for_the_override(cluster):
+def test_so_it_does_if_a_further_node_restarts_with_it(cluster):
     plant = cluster.substations[0]
     plant.write("m value=1 1")
     cluster.wait_current(plant)
     dead, restarted, _ = cluster.replicas()
-    witness = next(node for node in cluster.office if node not in cluster.replicas())
-    for node in (dead, restarted, witness):
+    further = next(node for node in cluster.office if node not in cluster.replicas())
+    for node in (dead, restarted, further):
         node.kill()
-    for node in (restarted, witness):
+    for node in (restarted, further):
         node.start()
-    wait_until(lambda: "replica_gated" in alarm_codes(cluster.chain()), "the gate's alarm")
-    assert restarted.post("/sql", "SELECT count(*) FROM samples").status == 503
-
-    command(cluster, "override", "s01", "--confirm")
     assert values(cluster) == [1]
 
 

@@ -5,10 +5,9 @@ namespace weir {
 namespace {
 
 constexpr const char* kRisk =
-    "An override lets this node go on without hearing from a silent peer. If this node's disk was\n"
-    "emptied or restored, then what only the silent peer still holds is lost at a plant, and at\n"
-    "the office a read may go backward, and the last commands may be undone, revocations too.\n"
-    "Bring the peer back instead if you can.\n";
+    "An override goes on without nodes that are silent. What only they still hold is lost at a\n"
+    "plant. At the office a read may go backward, and the last commands may be undone, revocations\n"
+    "too. Bring the nodes back instead if you can.\n";
 
 Action declare(Arguments& arguments) {
   auto source = arguments.option<std::string>("source", "At the office, the chain that waits");
@@ -36,7 +35,7 @@ Action declare(Arguments& arguments) {
   };
 }
 
-const Command kOverride("override", "Let a node that waits at its boot gate go on", declare);
+const Command kOverride("override", "Let a node or a chain go on without lost nodes", declare);
 
 }  // namespace
 }  // namespace weir

@@ -20,10 +20,6 @@ constexpr Duration kClerkPatience = 1800ms;  // outlasts an election
 constexpr int kClerksTriedMax = 3;
 // The roster's clock moves once a report, and a last report may still be on its way.
 constexpr Duration kSilenceUnseen = 2 * Roster::kReportEvery;
-// A replica that keeps up has a point this soon after the two that gave it.
-constexpr Duration kReadPatience = 20ms;
-// For a reader that has no other replica to turn to.
-constexpr Duration kPinPatience = 400ms;
 constexpr Duration kAuditRetryAfter = 1s;
 constexpr Duration kDeafAfter = 10s;
 constexpr Duration kClientsFor = 10s;
@@ -76,9 +72,8 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
       clerk_(environment.runtime, options_, board_, directory_, roster_),
       paths_(environment, directory_.get(), roster_),
       door_calls_(environment),
-      replicas_(
-          {environment, exchange_, board_.node(), door_calls_.port},
-          door_calls_, options_, directory_.get(), roster_),
+      replicas_({environment, exchange_, board_.node(), door_calls_.port}, door_calls_, options_,
+                directory_.get(), roster_),
       door_(environment, door_calls_, directory_.get(), roster_),
       intake_(environment, options_, roster_, door_, door_calls_.port.fetcher(),
               std::bind_front(&ReplicaSet::send_old_export, &replicas_)),
@@ -162,8 +157,7 @@ void Office::directory_changed() {
   clerk_.adopt();
 }
 
-// After a mere restart, each gate is still to hear the witness or was passed without it. Only the
-// latter may have been passed before a snapshot.
+// After a mere restart of that node, the board may have opened this one before a snapshot.
 void Office::close_gates(const NodeName& witness, bool may_have_restarted) {
   if (!may_have_restarted) {
     log::warning("{} shows that this machine was reverted or suspended, so its gates close",
@@ -179,14 +173,9 @@ void Office::publish_readers(const std::set<std::string>& news) {
 }
 
 void Office::confirm_points(Callback<Result<PointsPtr>> done) {
-  pass_barrier([this, done = std::move(done)](const Result<board::BoardPtr>& passed) mutable {
+  confirm([this, done = std::move(done)](const Result<board::BoardPtr>& passed) mutable {
     client_seen_at_ = environment_.runtime.now();
-    if (!passed.ok()) return done(passed.status());
-    roll_call_.confirm(
-        RollCall::Voices::vouched_for,
-        [this, board = *passed, done = std::move(done)](const Status& heard) mutable {
-          heard.ok() ? done(readers_.points_at(board)) : done(heard);
-        });
+    passed.ok() ? done(readers_.points_at(*passed)) : done(passed.status());
   });
 }
 
@@ -309,20 +298,19 @@ void Office::take_file(SharedBytes bytes, Callback<Result<Receipt>> done, Durati
 }
 
 void Office::pin(const std::string& source, Callback<Result<PinnedSource>> done) {
-  board_.pass_barrier([this, source,
-                       done = std::move(done)](const Result<board::BoardPtr>& passed) mutable {
+  confirm([this, source, done = std::move(done)](const Result<board::BoardPtr>& passed) mutable {
     if (!passed.ok()) return done(passed.status());
     const board::Chain* chain = (*passed)->chains.find(source);
     if (chain == nullptr) return done(unavailable("the board has yet to list {}", source));
     replicas_.read(source,
                    {chain->ruling, chain->point, chain->standing, (*passed)->directory->version},
-                   kPinPatience, std::move(done));
+                   Replica::Reader::has_no_other, std::move(done));
   });
 }
 
 void Office::read_at(const std::string& source, const ShownPoint& shown,
                      Callback<Result<PinnedSource>> done) {
-  replicas_.read(source, shown, kReadPatience, std::move(done));
+  replicas_.read(source, shown, Replica::Reader::has_others, std::move(done));
 }
 
 void Office::read_through_quorum(const std::string& source, Callback<Result<OfficeStore*>> done) {

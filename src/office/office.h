@@ -64,10 +64,9 @@ class Office final : public Sources {
   void confirm(OfficeBoard::Done done) {
     board_.pass_barrier(OfficeBoard::Token::checked_before, std::move(done));
   }
-  uint64_t confirm_sources(Callback<Status> done) {
+  void confirm_sources(Callback<Status> done) {
     client_seen_at_ = environment_.runtime.now();
     confirm([done = std::move(done)](const auto& board) mutable { done(board.status()); });
-    return 0;
   }
   // Succeeds once the directory's listener has had each revocation that has ended.
   void confirm_tokens(Callback<Status> done) {

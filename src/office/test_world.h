@@ -37,7 +37,7 @@ class World {
     std::vector<SharedBytes> sent;
   };
 
-  static constexpr Duration kReadTimeout = 4s;  // a barrier, and the wait for a replica
+  static constexpr Duration kReadTimeout = 5s;  // a barrier, and the wait for a replica
 
   explicit World(Options options)
       : scheduler(options.seed), network(scheduler), options_(std::move(options)) {
@@ -122,6 +122,17 @@ class World {
       });
     });
   }
+  // As a statement asks one of several replicas, which then waits only briefly.
+  void begin_visit(const NodeName& name, const std::function<void(const Status&)>& done) {
+    Office& node = office(name);
+    node.confirm([&node, done](const Result<board::BoardPtr>& passed) {
+      if (!passed.ok()) return done(passed.status());
+      const board::Chain& chain = *(*passed)->chains.find("s01");
+      node.read_at("s01",
+                   {chain.ruling, chain.point, chain.standing, (*passed)->directory->version},
+                   [done](const Result<PinnedSource>& read) { done(read.status()); });
+    });
+  }
   Result<PinnedSource> read_on(const NodeName& name, const std::string& source = "s01") {
     return outcome_of<Result<PinnedSource>>(
         [&](const auto& done) { begin_read(name, source, done); });
@@ -170,6 +181,23 @@ class World {
         if (path.starts_with("/data/cache/")) WEIR_CHECK(node.machine->disk.remove(path).ok());
       }
     }
+  }
+  // So that a chain which is down to one replica gets no other.
+  void leave_no_spare_node() {
+    const std::vector<NodeName> holders = replicas();
+    for (const NodeName& name : up()) {
+      if (std::ranges::count(holders, name) == 0) machine(name).disk.faults.full_under = "/chains/";
+    }
+  }
+  // As an operator does, once the chain has lost rows that it had shown.
+  void override_chain(const std::string& source = "s01") {
+    ASSERT_TRUE(eventually([&] { return run("override-chain", {{"source", source}}).ok(); }));
+    forget_reads();
+  }
+  // A read shows the chain as it was until a ruling has been carried out.
+  bool ends_ruling(Duration limit = 30s) {
+    return eventually(
+        [&] { return !any().directory().sources.at("s01").pending_break && read().ok(); }, limit);
   }
   // After a loss of data that no replica was spared.
   void forget_reads() {

@@ -83,18 +83,9 @@ struct ShownPoint {
 // `unavailable` if no replica can read the source there.
 Status check_is_shown(const std::string& source, const ShownPoint& point);
 
-// What an office node said of its copy of the directory (office/cluster/roll_call.h).
-struct DirectoryState {
-  uint64_t version = 0;
-  uint64_t access_digest = 0;
-  bool vouched_for = false;
-};
-using DirectoryStates = std::map<NodeName, DirectoryState>;
-
 struct PinnedSource {
   SourceStatus status;
   std::shared_ptr<const Snapshot> snapshot;  // never null; a new store's if nothing has arrived
-  DirectoryStates directories;               // of the replicas that took part, since the pin began
 };
 
 // Of a source that is not live, withholds its time, or has a break.

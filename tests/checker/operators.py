@@ -197,9 +197,9 @@ class OfficeOperator(Operator):
             return any(a["code"] == code and re.search(named, a["message"]) for a in part["alarms"])
 
         # Every node is asked, since one that has not yet joined knows of no gate.
-        statuses, gone_name = self.desk.statuses(), rf"from .*\b{gone.name}\b"
+        statuses, gone_name = self.desk.statuses(), rf"\b{gone.name}\b"
         chains = [chain for status in statuses for chain in status["chains"]]
-        for source in {c["source"] for c in chains if waits(c, "replica_gated", gone_name)}:
+        for source in {c["source"] for c in chains if waits(c, "chain_inherited", gone_name)}:
             self.desk.try_once(["override", source, "--confirm"], self.chance)
         waiting = {n["http"] for s in statuses for n in s["nodes"] if waits(n, "directory_waiting")}
         for node in (node for node in self.desk.nodes if node.http in waiting):

@@ -130,8 +130,7 @@ Directory upgrade(const version_2::Directory& old) {
           .sources = upgrade(old.sources),
           .tokens = old.tokens,
           .audit = old.audit,
-          .access = old.access,
-          .earlier = old.earlier};
+          .access = old.access};
 }
 
 Patch upgrade(const version_2::Patch& old) {
@@ -140,7 +139,6 @@ Patch upgrade(const version_2::Patch& old) {
           .seats = old.seats,
           .sources = upgrade(old.sources),
           .access = old.access,
-          .settles_electorate = old.settles_electorate,
           .event = old.event};
 }
 

@@ -96,6 +96,7 @@ TEST(BadSpanFile, OnAllNodesForAWhileTakesNoRowBack) {
   for (const NodeName name : {"o1", "o2", "o3"}) {
     fake::Disk& disk = world.machine(name).disk;
     ASSERT_EQ(disk.remove("/data/cache"), ok());
+    ASSERT_EQ(disk.remove("/data/board"), ok());  // which knows what the journal had
     ASSERT_EQ(disk.remove("/data/chains/s01/store/era-0/journal"), ok());
   }
   for (const NodeName name : {"o1", "o2", "o3"}) {

@@ -65,18 +65,6 @@ std::vector<NodeName> Directory::members() const {
   return names;
 }
 
-Electorate Directory::electorate() const {
-  Electorate electorate{.members = members()};
-  const auto is_in_service = [this](const NodeName& node) {
-    return !nodes.at(node).draining && holds_a_replica(node);
-  };
-  const size_t count = electorate.members.size();
-  electorate.has_witnesses = count == kReplicasPerChain + 1
-                                 ? std::ranges::all_of(electorate.members, is_in_service)
-                                 : count > kReplicasPerChain;
-  return electorate;
-}
-
 bool may_amend(const AuditEvent& event) {
   return event.action == "amend" ||
          (event.action == "sensors" && event.detail.ends_with(kFromAnotherOffice));
@@ -101,7 +89,6 @@ void Directory::merge_access(const Access& other) {
 bool apply(const Patch& patch, Directory& directory) {
   if (patch.based_on != directory.version) return false;
   ++directory.version;
-  const Electorate before = directory.electorate();
   overwrite(patch.nodes, directory.nodes);
   overwrite(patch.seats, directory.seats);
   overwrite(patch.sources, directory.sources);
@@ -118,8 +105,6 @@ bool apply(const Patch& patch, Directory& directory) {
     const std::set<std::string>& added = patch.key_commands.*list;
     (directory.key_commands.*list).insert(added.begin(), added.end());
   }
-  if (patch.settles_electorate) directory.earlier.clear();
-  if (directory.electorate() != before) directory.earlier.push_back(before);
   if (patch.event) {
     directory.audit.push_back(*patch.event);
     directory.audit.back().position = Position{directory.version};

@@ -131,17 +131,10 @@ struct ColdRecord {
   std::set<std::string> peer_urls;  // of the nodes that may go by it
 };
 
-// The nodes among which a witness is found.
+// Releases up to 0.4.1 counted their quorums among these.
 struct Electorate {
   std::vector<NodeName> members;
-  wire::Retired<std::vector<NodeName>> voters;
-  // Reads need a third node (replica/witness.h). An office of four could spare none while one is
-  // draining, or has lost its chains.
-  bool has_witnesses = false;
-
-  static constexpr size_t kPackedFields = 2;
-
-  bool operator==(const Electorate&) const = default;
+  std::vector<NodeName> voters;
 };
 
 struct RetiredHeir {
@@ -169,8 +162,7 @@ struct Directory {
   TokenChanges tokens;
   std::vector<AuditEvent> audit;
   Access access;  // outranks `tokens` and each source's keys
-  // Those of versions that a quorum of stale nodes could still go by.
-  std::vector<Electorate> earlier;
+  wire::Retired<std::vector<Electorate>> earlier;
   RetiredHeirs heirs;
   tagged::Vital<SensorEdits> sensors = {SensorEdits()};
   wire::Retired<bool> sensors_awaited;
@@ -193,7 +185,6 @@ struct Directory {
   bool is_retired(const NodeName& node) const;
   // All nodes but the retired.
   std::vector<NodeName> members() const;
-  Electorate electorate() const;
   // The oldest such event. Null in an office that has noted no backup.
   const AuditEvent* amendment_not_backed_up() const;
 
@@ -212,7 +203,7 @@ struct Patch {
   std::map<NodeName, NodeName> seats;
   std::map<std::string, SourceRecord> sources;
   Access access;
-  bool settles_electorate = false;  // no quorum can go by an earlier one any more
+  wire::Retired<bool> settles_electorate;
   std::optional<AuditEvent> event;
   RetiredHeirs heirs;
   tagged::Vital<SensorEdits> sensors = {SensorEdits()};

@@ -36,7 +36,6 @@ Result<std::optional<Directory>> grown(const Directory& directory, const Directo
   next.seats.clear();
   apply(patch, next);
   // No node answers under a directory that is growing.
-  next.earlier.clear();
   return next;
 }
 

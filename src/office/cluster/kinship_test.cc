@@ -121,18 +121,6 @@ TEST(Kinship, ANodeThatOutlastedARestoreUndoesNoCommandButKeepsItsRevocations) {
       EXPECT_EQ(confirm(world, node), ok());
     }
     EXPECT_FALSE(confirm(world, "o4").ok());
-    // Nor with the word of the replicas that it would read.
-    DirectoryStates heard;
-    for (const auto& [node, image] : backups) {
-      const Directory& theirs = world.office(node).directory();
-      heard[node] = {theirs.version, theirs.access.digest(), true};
-    }
-    EXPECT_FALSE(world
-                     .outcome_of<Status>([&](const auto& done) {
-                       Office& survivor = world.office("o4");
-                       survivor.hurry_confirmation(survivor.confirm_sources(done), heard);
-                     })
-                     .ok());
     EXPECT_THAT(world.office("o4").own_alarms(), kDiverged);
   }
 }

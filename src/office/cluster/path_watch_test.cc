@@ -49,7 +49,7 @@ TEST(PathWatch, NoReadWaitsASecondAtAReplicaWhoseLargePacketsAreLost) {
   std::vector<Duration> waits;
   for (int read = 0; read < 50; ++read) {
     if (read == 10) landing = replicas[1];
-    world.begin_read(replicas[0], "s01", [&, began = world.scheduler.now()](const auto&) {
+    world.begin_visit(replicas[0], [&, began = world.scheduler.now()](const auto&) {
       waits.push_back(world.scheduler.now() - began);
     });
     world.run_for(100ms);

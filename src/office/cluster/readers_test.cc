@@ -70,7 +70,8 @@ TEST(Readers, AReplicaThatIsBehindBothOthersSendsAQueryOnAtOnce) {
   world.machine(first).lane_delay_max = 1h;
   world.run_for(500ms);
   const Duration began = world.scheduler.now();
-  EXPECT_TRUE(absl::IsUnavailable(world.read_on(first).status()));
+  EXPECT_TRUE(absl::IsUnavailable(
+      world.outcome_of<Status>([&](const auto& done) { world.begin_visit(first, done); })));
   EXPECT_LT(world.scheduler.now() - began, 350ms);
 }
 

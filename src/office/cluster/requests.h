@@ -1,4 +1,4 @@
-// What office nodes ask of each other (calls.h). Field order and ids are the protocol.
+// What the handlers of requests between office nodes have in common (calls.h).
 #pragma once
 
 #include "link/format/manifest.h"
@@ -8,8 +8,6 @@
 #include "store/office_store.h"
 
 namespace weir::office {
-
-};
 
 // Of a Manifest or a Descent.
 uint64_t newest_epoch(const auto& history) {

@@ -34,7 +34,6 @@ TEST(StateFile, ADirectoryOfVersion2AndItsAccessFileOpen) {
   EXPECT_EQ(directory.version, 9);
   EXPECT_EQ(directory.sources.at("s01").breaks.at(0).facts.reason, "rebuilt");
   EXPECT_EQ(directory.sources.at("s01").lands_on, "o2");
-  EXPECT_EQ(directory.earlier, (std::vector<Electorate>{{.members = {"o1", "o2"}}}));
   const auto access = load_state<Access>(fs, golden_path("office-access-1.bin")).value();
   EXPECT_EQ(access.digest(), directory.access.digest());
   EXPECT_EQ(access.tokens.at("ada").changes, 9);

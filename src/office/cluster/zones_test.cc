@@ -30,7 +30,7 @@ std::vector<bool> survived(World& world) {
 }
 
 bool survives_each_rack(World& world) {
-  return survived(world) == std::vector{true, false, true, true, true};
+  return survived(world) == std::vector{true, true, true, true, true};
 }
 
 std::optional<Alarm> alarm_of(World& world) {
@@ -85,7 +85,7 @@ TEST(Zones, ARunningOfficeTakesThemFromEachNodesOwnSetting) {
                }});
   world.run_for(5s);
   ASSERT_FALSE(is_spread(world));
-  EXPECT_THAT(survived(world), ElementsAre(true, false));
+  EXPECT_THAT(survived(world), ElementsAre(true, true));
   zones = kRacks;
   for (const NodeName& node : world.up()) {
     world.restart(node);

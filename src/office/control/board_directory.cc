@@ -23,18 +23,19 @@ Result<board::ChainEdit> edit_chain(const std::string& name, SourceRecord& sourc
   if (before == nullptr || chain == nullptr) return edit;
   edit.forgets_point = source.overrides > before->overrides;
   if (edit.forgets_point) return edit;
-  bool drops_time = source.clocks.count > before->clocks.count;
+  std::optional<int64_t> through_ns =
+      source.clocks.count > before->clocks.count ? std::nullopt : chain->point.through_ns;
   for (BreakRecord& record : source.breaks) {
     if (std::ranges::count(before->breaks, record.facts, &BreakRecord::facts) > 0) continue;
     if (record.ended_at < chain->point.position) {
       return unavailable("{} has gone on beyond where its break was to be", name);
     }
     record.given_ns = std::max(record.given_ns, chain->point.through_ns);
-    drops_time |= record.followed.has_value();
+    if (record.followed) through_ns = std::min(through_ns, record.began_ns);
   }
-  if (drops_time) {
+  if (through_ns != chain->point.through_ns) {
     edit.point = chain->point;
-    edit.point->through_ns.reset();
+    edit.point->through_ns = through_ns;
   }
   return edit;
 }

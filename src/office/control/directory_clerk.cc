@@ -60,10 +60,10 @@ void DirectoryClerk::work() {
   };
   const auto turn = std::make_shared<Turn>();
   board_.node().edit(
-      [this, turn](const board::Board& last, const board::Tally& /*tally*/) {
+      [this, turn](const board::Board& last, const board::Tally& tally) {
         turn->has_come = true;
         awaits_its_turn_ = false;
-        return next_edit(last, turn->order);
+        return next_edit(last, tally, turn->order);
       },
       [this, turn](const Result<board::BoardPtr>& passed) {
         if (!turn->has_come) awaits_its_turn_ = false;
@@ -75,7 +75,7 @@ void DirectoryClerk::work() {
 }
 
 // Each change is built on the node's own copy, which knows all that it does of tokens and keys.
-Result<board::Edit> DirectoryClerk::next_edit(const board::Board& last,
+Result<board::Edit> DirectoryClerk::next_edit(const board::Board& last, const board::Tally& tally,
                                               std::optional<Order>& carried) {
   const uint64_t agreed = last.directory->version;
   if (directory_.version > agreed || agreed == 0) return whole_directory(last);
@@ -96,6 +96,7 @@ Result<board::Edit> DirectoryClerk::next_edit(const board::Board& last,
   }
   std::optional<Patch> patch = std::exchange(chore_is_due_, false) ? chore(last) : std::nullopt;
   if (!patch) return nothing_to_do();
+  WEIR_TRY(check_moves(*patch, directory_, last, tally));
   if (patch->event) patch->event->wall_ns = runtime_.wall_ns();
   return edit_for(*std::move(patch), last);
 }

@@ -43,7 +43,8 @@ class DirectoryClerk {
   };
 
   void work();
-  Result<board::Edit> next_edit(const board::Board& last, std::optional<Order>& carried);
+  Result<board::Edit> next_edit(const board::Board& last, const board::Tally& tally,
+                                std::optional<Order>& carried);
   Result<board::Edit> edit_for(Order& order, const board::Board& last) const;
   Result<board::Edit> edit_for(Patch patch, const board::Board& last) const;
   Result<board::Edit> whole_directory(const board::Board& last) const;

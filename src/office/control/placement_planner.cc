@@ -42,8 +42,6 @@ class PlacementPlanner {
       : directory_(directory), roster_(roster), replace_after_(replace_after) {}
 
   std::optional<Patch> next(bool evens_out) const {
-    if (!directory_.earlier.empty() && all_have_this_version())
-      return Patch{.based_on = directory_.version, .settles_electorate = true};
     if (std::optional<Patch> patch = note_zones()) return patch;
     if (std::optional<Patch> patch = admit()) return patch;
     if (std::optional<Patch> patch = rescue()) return patch;
@@ -67,18 +65,13 @@ class PlacementPlanner {
     return *balance_;
   }
 
-  // A starting node hears half the office, so it is then at most one change behind. Its peers in
-  // each chain tell it of that one. A node that is stuck counts as one that is cut off.
+  // Until then, reports may not show the last step. A node that is stuck is not waited for.
   bool all_have_this_version() const {
-    const std::vector<NodeName> members = directory_.members();
-    size_t up = 0;
-    for (const NodeName& node : members) {
+    return std::ranges::all_of(directory_.members(), [this](const NodeName& node) {
       const NodeReport* report = roster_.report_of(node);
-      if (report == nullptr || roster_.is_stuck(node)) continue;
-      if (report->directory_version < directory_.version) return false;
-      ++up;
-    }
-    return 2 * up > members.size();
+      return report == nullptr || roster_.is_stuck(node) ||
+             report->directory_version >= directory_.version;
+    });
   }
 
   bool must_go(const NodeName& node, Duration patience = {}) const {
@@ -220,7 +213,8 @@ class PlacementPlanner {
            std::ranges::any_of(source.placement.replicas, finds_it_recent);
   }
 
-  // A majority at rest at one position has the board's point.
+  // The board's point must have come to the break. A replica that stands before a break still gives
+  // the time that the break takes back, and must serve no read then.
   std::optional<Patch> finish_break(const std::string& name, const SourceRecord& source) const {
     if (!source.pending_break) return std::nullopt;
     const std::vector<const ReplicaReport*> open = ruling_replicas(name, source.placement, roster_);
@@ -229,6 +223,8 @@ class PlacementPlanner {
              replica->position == open.front()->position && replica->hash == open.front()->hash;
     });
     if (open.size() < source.placement.majority() || !agreed) return std::nullopt;
+    const board::Chain* chain = roster_.chain(name);
+    if (chain != nullptr && chain->point.position < open.front()->position) return std::nullopt;
 
     if (const std::optional<std::string> reason = reason_to_drop_ruling(name, source, open)) {
       if (may_yet_be_proved(source, open)) return std::nullopt;

@@ -93,6 +93,7 @@ TEST_P(BacklogBesideEachPeer, TheThirdStepsInForOneThatDies) {
 }
 
 TEST_P(BacklogBesideEachPeer, ItWaitsThroughAPowerCutForWhicheverComesBackFirst) {
+  world_.leave_no_spare_node();
   for (const NodeName& node : {replicas_[1], replicas_[2]}) world_.crash(node);
   world_.machine(landing_).disk.faults.full_under = "/chains/";
   world_.run_for(5s);

@@ -65,7 +65,7 @@ class EarlierGapTest : public testing::Test {
   }
 
   // Restarts all nodes without their files of era 0 at `position`. Gives what those covered.
-  Range lose_files_at(Position position) {
+  Range restart_without_files_at(Position position) {
     Range lost{position, position};
     for (const NodeName& node : world.up()) world.crash(node);
     for (const NodeName node : {"o1", "o2", "o3"}) {
@@ -84,7 +84,12 @@ class EarlierGapTest : public testing::Test {
       world.machine(node).disk.restore(image);
       world.start(node);
     }
-    world.forget_reads();
+    return lost;
+  }
+  // The same, and the operator lets queries go on with what is left.
+  Range lose_files_at(Position position) {
+    const Range lost = restart_without_files_at(position);
+    world.override_chain();
     return lost;
   }
 
@@ -153,6 +158,16 @@ TEST_F(EarlierGapTest, AnExportOfTheOldHistoryFillsIt) {
   expect_all_is_back_but({});
 }
 
+TEST_F(EarlierGapTest, WithoutAnOverrideQueriesAreRefusedUntilItIsFilled) {
+  restart_without_files_at(old_last - (old_last - parted) / 4);
+  ASSERT_TRUE(world.reaches(ChainState::halted));
+  world.run_for(2s);
+  EXPECT_THAT(world.alarm_codes(), testing::IsSupersetOf({"gap_lost", "chain_lost"}));
+  EXPECT_FALSE(world.read().ok());
+  EXPECT_EQ(import(exported), ok());
+  expect_all_is_back_but({});
+}
+
 TEST_F(EarlierGapTest, AnExportThatGoesOnBeyondTheOldEndFillsThatEndAndKeepsTheRest) {
   lose_files_at(old_last);
   expect_halts_with("gap_lost");
@@ -183,7 +198,7 @@ TEST_F(EarlierGapTest, AWholeFirstEraCanBeGivenUp) {
     ASSERT_EQ(world.machine(node).disk.remove("/data/cache"), ok());
     world.start(node);
   }
-  world.forget_reads();
+  world.override_chain();
   expect_halts_with("gap_unsent");
   std::map<std::string, std::string> forced = kRuling;
   forced["accept"] = "needless-loss";

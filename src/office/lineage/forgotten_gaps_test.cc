@@ -109,7 +109,7 @@ TEST_F(ForgottenHistoryWithManyGaps, ARestoredOfficeKeepsWhatIsBehindTheLast) {
   world.start_plant("s01", backup);
   ASSERT_THAT(refusal(), HasSubstr("--accept old-gap"));
   ASSERT_EQ(rule("new-lineage", "old-gap"), ok());
-  ASSERT_TRUE(world.eventually([&] { return world.read().ok(); }, 3min));
+  ASSERT_TRUE(world.ends_ruling(3min));
   expect_shows_what_was_saved_after(last_gap_end);
 }
 

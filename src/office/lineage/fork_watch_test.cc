@@ -85,7 +85,7 @@ TEST(Fork, ARulingFollowsAPlantThatWasLastHeardBeforeARestart) {
   ASSERT_TRUE(world.eventually([&] { return world.open_replicas() == 3; }));
   world.run_for(3s);
   EXPECT_EQ(refusal(), "");
-  ASSERT_TRUE(world.eventually([&] { return world.read().ok(); }));
+  ASSERT_TRUE(world.ends_ruling());
   EXPECT_EQ(world.read().value().snapshot->breaks().at(0).facts.lineage, rebuilt.store().lineage());
 }
 
@@ -131,12 +131,11 @@ TEST(Fork, AnEmptyDiskDoesNotGiveTheUnservedHistoryAMajority) {
   world.network.isolate("o3");
   world.restart_from("o2", {});
   world.run_for(3s);
-  ASSERT_EQ(world.office("o2").replica("s01")->store().applied(),
-            world.office("o1").replica("s01")->store().applied());
+  EXPECT_FALSE(world.read().ok());
   world.network.faults.cut.clear();
   world.run_for(10s);
-  EXPECT_FALSE(world.read().ok());
-  EXPECT_THAT(world.alarm_codes(), Contains("replicas_disagree"));
+  for (const char* node : {"o1", "o2"})
+    EXPECT_EQ(world.read_on(node).value().snapshot->last(), served) << node;
   EXPECT_EQ(world.office("o3").replica("s01")->store().applied(), served);
 }
 

@@ -349,7 +349,7 @@ TEST(HeldByAResumedPlant, ItsOwnSpansAreNotShownAsTheOldHistorysThoughItWasDismi
   ASSERT_TRUE(world.eventually([&] { return rule(world, "dismiss-fork").ok(); }));
   world.run_for(2s);
   ASSERT_TRUE(world.eventually([&] { return rule(world, "new-lineage", "old-gap").ok(); }));
-  ASSERT_TRUE(world.eventually([&] { return world.read().ok(); }));
+  ASSERT_TRUE(world.ends_ruling());
   const auto breaks = world.read().value().snapshot->breaks();
   ASSERT_EQ(breaks.size(), 1);
   EXPECT_EQ(breaks.front().facts.old_last, old_end);

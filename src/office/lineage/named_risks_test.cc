@@ -387,6 +387,7 @@ TEST_F(LateTicks, ARulingThatFollowsAtOnceShowsThem) {
   for (const SharedBytes& file : late) world.deliver(file);
   ASSERT_TRUE(world.eventually([&] { return rule(world, "new-lineage").ok(); }));
   EXPECT_TRUE(comes_to_show_what_was_saved());
+  ASSERT_TRUE(world.ends_ruling());
   EXPECT_EQ(world.chain().breaks.size(), 1);
 }
 

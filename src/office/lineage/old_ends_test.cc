@@ -98,6 +98,7 @@ TEST(OldEnds, IfAllAreWrongNoneAnswersAndTheRunbookLeadsOut) {
     for (const ChainAlarm& alarm : world.chain().report.alarms) {
       if (!alarm.resend_code.empty())
         world.plant().sender().resend(alarm.resend_code).IgnoreError();
+      if (alarm.alarm.code == "chain_lost") world.override_chain();
       if (alarm.alarm.code == "gap_lost") world.run("new-lineage", kRuling).IgnoreError();
     }
     return world.read().ok() && world.chain().report.state == ChainState::live;

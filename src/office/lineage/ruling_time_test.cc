@@ -284,7 +284,8 @@ int64_t lose_the_time(World& world, Duration lead) {
     fake::Disk::Image image = world.machine(name).disk.image();
     EXPECT_EQ(image.erase("/data/chains/s01/replica"), 1);
     std::erase_if(image, [](const auto& file) {
-      return file.first.ends_with(CompleteThrough::Saved::kFileName);
+      return file.first.ends_with(CompleteThrough::Saved::kFileName) ||
+             file.first.starts_with("/data/board/");
     });
     world.restart_from(name, image);
   }

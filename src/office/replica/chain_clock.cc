@@ -56,11 +56,9 @@ CompleteThrough::Caveat ChainClock::caveat() const {
 }
 
 std::optional<int64_t> ChainClock::checked_ns() const {
-  SourceStatus shown{.complete_through_ns = manifests_.complete_through_ns(),
-                     .taken_back_ns = manifests_.through().taken_back_ns()};
-  if (!shown.complete_through_ns) return std::nullopt;
-  caveat().apply_to(shown);
-  return shown.shown_through_ns();
+  SourceStatus status{.complete_through_ns = manifests_.complete_through_ns()};
+  if (status.complete_through_ns) caveat().apply_to(status);
+  return status.complete_through_ns;
 }
 
 std::optional<int64_t> ChainClock::given_ns() const {
@@ -108,7 +106,9 @@ void ChainClock::heed_peers(bool hears_nothing) {
 
 void ChainClock::report(SourceStatus shown, bool is_open, ChainReport& report) {
   caveat().apply_to(shown);
-  report.complete_through_ns = checked_ns();
+  // The status takes the latest of the replicas' times, so each gives only one that it has checked.
+  report.complete_through_ns =
+      manifests_.complete_through_ns() ? shown.shown_through_ns() : std::nullopt;
   withheld_.reset();
   if (shown.withholds_time()) withheld_ = {*shown.taken_back_ns, shown.doubt, wall_ns()};
   if (!withheld_ || !is_open) time_shown_at_ = now();

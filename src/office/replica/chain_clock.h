@@ -36,7 +36,7 @@ class ChainClock {
   // By the median of the replicas' clocks.
   int64_t wall_ns() const;
   CompleteThrough::Caveat caveat() const;
-  // The time that it has checked, unless it withholds that.
+  // The time that it has checked. It holds, though a read may withhold it for a later one.
   std::optional<int64_t> checked_ns() const;
   // As in ReplicaReport.
   std::optional<int64_t> given_ns() const;

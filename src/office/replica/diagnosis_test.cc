@@ -352,6 +352,7 @@ std::vector<NodeName> leave_one_replica_running(World& world) {
   world.run_for(3s);
   const std::vector<NodeName> replicas = world.replicas();
   const std::vector<NodeName> stopped(replicas.begin() + 1, replicas.end());
+  world.leave_no_spare_node();
   for (const NodeName& node : stopped) world.crash(node);
   world.run_for(60s);
   EXPECT_GT(world.office(replicas.front()).peek("s01")->position() + 100,

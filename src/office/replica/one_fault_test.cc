@@ -166,16 +166,17 @@ TEST(OneFault, AReplicaOnAnEmptyDiskDoesNotSideWithAHistoryThatWasNeverShown) {
   World world({.nodes = 3});
   split_histories(world);
   const Boundary shown = world.read_on("o1").value().snapshot->last();
+  ASSERT_GT(world.office("o3").replica("s01")->store().position(), shown.position);
   world.network.faults.cut = {{"o1", "o2"}, {"o2", "o1"}};
   world.restart_from("o2", {});
   world.run_for(8s);
-  ASSERT_GT(world.office("o2").replica("s01")->store().position(), shown.position);
   world.network.faults.cut.clear();
   for (int second = 0; second < 10; ++second) {
     const Result<PinnedSource> pinned = world.read();
     EXPECT_TRUE(!pinned.ok() || pinned->snapshot->last() == shown);
     world.run_for(1s);
   }
+  EXPECT_EQ(world.read_on("o2").value().snapshot->last(), shown);
 }
 
 TEST(OneFault, TwoThatRestartDuringAForkGoByTheHistoryThatTheThirdHasServed) {

@@ -3,7 +3,7 @@
 namespace weir::office {
 namespace {
 
-// For so many seconds. Over nine count as a restart, after which two replicas show nothing alone.
+// For so many seconds. Over nine count as a restart.
 class PausedReplica : public LostPlant, public testing::WithParamInterface<int> {
  protected:
   PausedReplica() : LostPlant({.nodes = 5}) { halt_at_a_gap(); }
@@ -18,9 +18,9 @@ TEST_P(PausedReplica, StaysGatedWhileAPeerIsDown) {
   world.run_for(3s);
   world.start("o2");
   world.run_for(20s);
-  EXPECT_EQ(world.read().ok(), GetParam() < 9);
+  EXPECT_EQ(world.read().status(), ok());
   EXPECT_EQ(world.open_replicas(), 0);
-  EXPECT_TRUE(has_alarm(world, GetParam() < 9 ? "copies_missing" : "replica_gated"));
+  EXPECT_TRUE(has_alarm(world, "copies_missing"));
 
   world.start("o1");
   ASSERT_TRUE(world.eventually([&] { return world.open_replicas() == 3; }));

@@ -20,6 +20,7 @@ auto PeerProgress::message_for(const std::string& source, const Placement& place
       const NodeReport& report = *roster.last_report_of(node);
       holder.wall_ns = report.wall_ns;
       holder.last_made_at = holder.heard_at - (report.made_at - holder.last->made_at);
+      holder.made_since = now - roster.age_of(node) - (report.made_at - holder.last->made_at);
     }
     holder.node = std::move(node);
     message.push_back(std::move(holder));

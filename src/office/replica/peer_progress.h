@@ -20,6 +20,7 @@ class PeerProgress {
     Duration heard_at{};
     int64_t wall_ns = 0;      // its node's clock, at `heard_at`
     Duration last_made_at{};  // no earlier than it was
+    Duration made_since{};    // and no later
   };
   using Message = std::vector<Holder>;
 

@@ -129,6 +129,8 @@ void Replica::adopt(SourceRecord record, PeerProgress::Message holders) {
   }
   record_ = std::move(record);
   clock_.follow(record_);
+  // The node adopts only what has passed a barrier, so every later read leaves those rows out.
+  if (record_.retention) store_->retention_control().apply(*record_.retention);
   histories_.heed_rulings();
   node_.exchange.attach(*store_, peers_.holders());
   heed_peers();
@@ -144,6 +146,7 @@ void Replica::hear_directory(uint64_t version) {
 void Replica::doubt_disk() {
   manifests_.start_over(true);  // its clock may have stood still
   has_caught_up_ = false;
+  doubted_at_ = now();
   copies_.start_over();
 }
 
@@ -190,7 +193,8 @@ bool Replica::may_rest(const ReplicaReport& report) const {
 bool Replica::rest() {
   has_rested_ = true;
   advance_copy();
-  if (!has_caught_up_ || eras_.is_forked() || copy_.stand() == BoardCopy::Stand::astray ||
+  if (!has_caught_up_ || doubted_at_ || eras_.is_forked() ||
+      copy_.stand() == BoardCopy::Stand::astray ||
       copy_.beyond_for(copy_.chain().point.position) >= kAwaitedPatience) {
     return false;
   }
@@ -227,6 +231,7 @@ void Replica::tick(bool may_open, bool node_is_busy) {
   sealed_at_tick_ = store_->sealed().position;
   if (now() - remembered_at_ >= (has_rested_ ? kRememberAtEaseEvery : kRememberEvery)) remember();
   clock_.remember(std::exchange(has_rested_, false));
+  end_doubt();
   advance_copy();
 }
 

@@ -51,6 +51,9 @@ class Replica {
     transfer::Port& port;
   };
 
+  // Whether it could turn to another replica, or had better wait for this one.
+  enum class Reader : uint8_t { has_others, has_no_other };
+
   struct Disk {
     std::string folder;
     std::unique_ptr<OfficeStore> store;
@@ -79,14 +82,9 @@ class Replica {
   void hear_directory(uint64_t version);
   // The chain, on the latest settled board.
   void follow(const board::Chain& chain);
-  // Whether its record hides rows that its store still shows.
-  bool lacks_floors() const;
-  // Rows are hidden only once a board with the record has passed a barrier. Otherwise a statement
-  // with an earlier board could find them again at another replica.
-  void heed_floors(bool have_passed);
   bool is_news(const PeerProgress::Message& peers) const { return peers_.is_news(peers); }
   void hear(PeerProgress::Message peers);
-  // Until `may_open`, the node is not sure that its placement is current. A busy node has
+  // Until `may_open`, the node is not sure that its board is current. A busy node has
   // another chain catching up.
   void tick(bool may_open, bool node_is_busy);
   void hear_of_old_copies(std::vector<NodeName> nodes) {
@@ -102,8 +100,8 @@ class Replica {
     gateways_.hear(door, std::move(note), now());
   }
   void take(OldExport file, OldImport::Done done);
-  // The rows up to exactly that point. If it lacks them, it waits for `patience` at most.
-  void read(const ShownPoint& shown, Duration patience, Callback<Result<PinnedSource>> done);
+  // The rows up to exactly that point. `shown` is from a board that has passed a barrier.
+  void read(const ShownPoint& shown, Reader reader, Callback<Result<PinnedSource>> done);
   void answer(const TailFetch& fetch, Calls::Respond<TailFetch> respond);
   // Whether it can do without ticks for a while, if `report` is that of the last.
   bool may_rest(const ReplicaReport& report) const;
@@ -163,7 +161,9 @@ class Replica {
   void serve_reads();
   bool serve(Read& read);
   SourceStatus status_at(const board::Point& point, const Boundary& last) const;
+  void take_peers_lag(SourceStatus& status) const;
   void note_held_point();
+  void end_doubt();
 
   void store_changed();
   void update_inlet();
@@ -228,6 +228,7 @@ class Replica {
   Duration behind_since_{};          // when it last had that point or was advancing
   std::optional<Boundary> held_at_;  // the point, while that stands still behind the store
   bool seeks_held_point_ = false;
+  std::optional<Duration> doubted_at_;  // its disk and its clock, until it has heard a peer again
   bool reports_tail_ = false;
   // The board's point a while ago, when that was, and the one that is to follow.
   Position aged_point_;

@@ -10,8 +10,12 @@ namespace {
 constexpr Duration kHeldAfter = 1500ms;
 // A replica that has not reached the point of so long ago is far behind.
 constexpr Duration kFarBehindAfter = 1s;
-// For a directory, a ruling or a floor that is on its way to every replica.
+// For a directory or a ruling that is on its way to every replica.
 constexpr Duration kChangePatience = 400ms;
+// A replica that keeps up has a point this soon after the two that gave it.
+constexpr Duration kRowPatience = 20ms;
+// Time to fetch from a peer what the diode has not brought.
+constexpr Duration kRepairPatience = 1s;
 
 }  // namespace
 
@@ -84,14 +88,14 @@ void Replica::answer(const TailFetch& fetch, Calls::Respond<TailFetch> respond) 
   Tail::answer(node_.environment.runtime, *store_, fetch, std::move(respond));
 }
 
-bool Replica::lacks_floors() const {
-  return record_.retention &&
-         !storage::covers(store_->retention_control().hidden(), record_.retention->hidden);
-}
-
-void Replica::heed_floors(bool have_passed) {
-  if (record_.retention) store_->retention_control().apply(*record_.retention, have_passed);
-  serve_reads();
+// A machine that has stood still would call a chain live that has long been silent.
+void Replica::end_doubt() {
+  if (!doubted_at_) return;
+  const auto is_heard = [this](const NodeName& peer) {
+    return peers_.of(peer).heard_at > *doubted_at_;
+  };
+  if (now() - *doubted_at_ >= Roster::kDownAfter || std::ranges::any_of(peers(), is_heard))
+    doubted_at_.reset();
 }
 
 // What stands in the way of any read here.
@@ -101,7 +105,8 @@ Status Replica::check_readable() const {
     return unavailable("this copy of {} has yet to begin its new lineage", source);
   if (!eras_.can_be_read())
     return unavailable("this copy of {} is not sure of its earlier lineages", source);
-  if (lacks_floors() || !store_->retention_control().may_answer())
+  if (doubted_at_) return unavailable("{} has just been woken", self());
+  if (!store_->retention_control().may_answer())
     return unavailable("this copy of {} has yet to learn what has expired", source);
   return ok();
 }
@@ -121,10 +126,10 @@ std::string Replica::read_failure() const {
   return "its copy does not know what is shown";
 }
 
-void Replica::read(const ShownPoint& shown, Duration patience,
-                   Callback<Result<PinnedSource>> done) {
-  // Only a replica that keeps up is worth waiting for.
-  if (!has_caught_up_ || trail_.trails(now())) patience = 0s;
+void Replica::read(const ShownPoint& shown, Reader reader, Callback<Result<PinnedSource>> done) {
+  Duration patience = trail_.trails(now()) ? 0s : kRowPatience;
+  if (reader == Reader::has_no_other) patience = kRepairPatience;
+  if (!has_caught_up_) patience = 0s;
   Read read{shown, now() + kChangePatience, now() + patience, std::move(done)};
   if (serve(read)) return;
   reads_.push_back(std::move(read));
@@ -178,9 +183,28 @@ bool Replica::serve(Read& read) {
   return true;
 }
 
+// A peer that is no further may have heard heartbeats that this replica has missed.
+void Replica::take_peers_lag(SourceStatus& status) const {
+  if (status.lag_s && status.state == name_of(ChainState::live)) return;
+  for (const NodeName& peer : peers()) {
+    const ReplicaReport* report = peers_.report_of(peer);
+    if (!peers_.is_open(peer) || !report->chain.lag || report->position > position() ||
+        name_of(report->chain.state) != status.state) {
+      continue;
+    }
+    const double lag_s = to_seconds(*report->chain.lag + now() - peers_.of(peer).made_since);
+    const std::string basis(name_of(status_in(*report).chain.lag_basis));
+    if (status.lag_s && std::tie(status.lag_basis, *status.lag_s) <= std::tie(basis, lag_s))
+      continue;
+    status.lag_s = lag_s;
+    status.lag_basis = basis;
+  }
+}
+
 // `last` is the boundary at that point.
 SourceStatus Replica::status_at(const board::Point& point, const Boundary& last) const {
   SourceStatus shown = status();
+  take_peers_lag(shown);
   const Duration trails_by = copy_.beyond_for(point.position);
   if (trails_by >= kHeldAfter) {
     shown = clock_.status_at(std::move(shown), last, point.through_ns);

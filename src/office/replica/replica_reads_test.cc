@@ -111,7 +111,7 @@ TEST(ReplicaReads, OneReplicaDownOneFullAndOneRestartedStillAnswer) {
 TEST(ReplicaReads, IfThoseThatHaveThePointAreDownAnAlarmSaysSoThoughNobodyReads) {
   World world({});
   world.run_for(2s);
-  world.machine("o2").disk.faults.full_under = "/chains/";
+  world.machine("o2").disk.faults.capacity_bytes = 1;
   world.run_for(2s);
   for (const char* node : {"o1", "o3"}) world.crash(node);
   EXPECT_EQ(why_unreadable(world),

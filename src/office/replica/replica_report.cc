@@ -79,7 +79,8 @@ void Replica::diagnose(const Supply& supply) {
   }
   if (was_halted != diagnosis_.halt().has_value()) remember();
   chain_report_.successor = successor();
-  earlier_gap_.examine(*store_, manifests_.newest(), facts.peer_is_ahead || !is_open(), now(),
+  const bool awaits_peers = !is_open() && copy_.chain().standing != board::Standing::lost;
+  earlier_gap_.examine(*store_, manifests_.newest(), facts.peer_is_ahead || awaits_peers, now(),
                        chain_report_);
   if (chain_report_.state >= ChainState::silent && !chain_report_.gaps.empty())
     chain_report_.newest = std::max(chain_report_.newest, chain_report_.gaps.front().last);

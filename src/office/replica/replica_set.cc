@@ -230,7 +230,6 @@ void ReplicaSet::adopt() {
       const std::string before = std::exchange(slot.adopted, tagged::encode(record->second));
       if (slot.adopted != before) {
         slot.replica->adopt(record->second, peers_of(source));
-        heed_floors(*slot.replica);
         slot.is_dormant = false;
         wake(source, slot, kTicksAwake);
       }
@@ -244,29 +243,13 @@ void ReplicaSet::adopt() {
   }
 }
 
-void ReplicaSet::heed_floors(Replica& replica) {
-  replica.heed_floors(directory_.version <= passed_version_);
-  if (!replica.lacks_floors() || std::exchange(is_passing_, true)) return;
-  node_.board.pass_barrier([this](const Result<board::BoardPtr>& passed) {
-    is_passing_ = false;
-    if (!passed.ok()) return;  // the next tick tries again
-    passed_version_ = (*passed)->directory->version;
-    if (directory_.version > passed_version_) return;
-    for (auto& [source, slot] : slots_) {
-      if (slot.replica && slot.replica->lacks_floors()) slot.replica->heed_floors(true);
-    }
-  });
-}
-
-void ReplicaSet::read(const std::string& source, const ShownPoint& shown, Duration patience,
+void ReplicaSet::read(const std::string& source, const ShownPoint& shown, Replica::Reader reader,
                       Callback<Result<PinnedSource>> done) {
   if (const Status standing = check_standing(source, shown.standing); !standing.ok())
     return done(standing);
   Replica* replica = find(source);
   if (replica == nullptr) return done(not_here(source));
-  passed_version_ = std::max(passed_version_, shown.directory);
-  if (replica->lacks_floors()) heed_floors(*replica);
-  replica->read(shown, patience, std::move(done));
+  replica->read(shown, reader, std::move(done));
 }
 
 void ReplicaSet::close_gates() {
@@ -320,13 +303,13 @@ void ReplicaSet::tick(bool directory_is_current) {
 void ReplicaSet::tick_replica(const std::string& source, const SourceRecord& record,
                               Replica& replica) {
   RetentionControl& retention = replica.store().retention_control();
-  heed_floors(replica);
   retention.count_standstill(record.standstills, record.retirement && record.retirement->ages);
   retention.hold_for(strays_.reason_to_hold(options_for(source)));
   const auto offering = conditions_.old_copies.find(source);
   replica.hear_of_old_copies(offering != conditions_.old_copies.end() ? offering->second
                                                                       : std::vector<NodeName>());
-  replica.tick(conditions_.directory_is_current, catch_ups_ > (replica.is_catching_up() ? 1 : 0));
+  replica.tick(conditions_.directory_is_current && roster_.is_in_step(),
+               catch_ups_ > (replica.is_catching_up() ? 1 : 0));
 }
 
 void ReplicaSet::tend(const std::string& source, const SourceRecord& record, Slot& slot) {
@@ -404,8 +387,8 @@ void ReplicaSet::open(const std::string& source, Slot& slot) {
             std::make_unique<Replica>(node_, imports_, *std::move(disk), options_for(source),
                                       record->second, peers_of(source));
         slot.replica->hear_directory(directory_.version);
-        if (const board::Chain* chain = roster_.chain(source)) slot.replica->follow(*chain);
-        heed_floors(*slot.replica);
+        const board::BoardPtr settled = node_.board.latest();
+        if (const board::Chain* chain = settled->chains.find(source)) slot.replica->follow(*chain);
       });
 }
 

@@ -31,8 +31,8 @@ class ReplicaSet {
   void close_gates();
   // As board::Node::Listener.
   void follow(const board::Board& before, const board::Board& settled);
-  // As Replica::read. `shown` is from a board that has passed a barrier.
-  void read(const std::string& source, const ShownPoint& shown, Duration patience,
+  // As Replica::read.
+  void read(const std::string& source, const ShownPoint& shown, Replica::Reader reader,
             Callback<Result<PinnedSource>> done);
 
   // To the replica on any node.
@@ -84,7 +84,6 @@ class ReplicaSet {
   static std::string read_failure(const Slot& slot);
   PeerProgress::Message peers_of(const std::string& source) const;
   void wake(const std::string& source, Slot& slot, uint64_t for_ticks);
-  void heed_floors(Replica& replica);
   void tell_of_peers(const std::string& source, Slot& slot);
   bool rests(const std::string& source, Slot& slot, size_t number);
   void tend(const std::string& source, const SourceRecord& record, Slot& slot);
@@ -107,9 +106,6 @@ class ReplicaSet {
   const Directory& directory_;
   const Roster& roster_;
   StrayRetentions strays_;
-  uint64_t passed_version_ =
-      0;  // of the directory, on the last board known to have passed a barrier
-  bool is_passing_ = false;
   size_t opened_ = 0;
   Calls imports_;  // on a channel of their own, since no read may wait behind a file
   std::map<std::string, Slot> slots_;

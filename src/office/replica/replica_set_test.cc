@@ -94,7 +94,7 @@ TEST_F(RestingReplicas, DormantOnesServeReadsAndNoticeTheirPeersGoAndCome) {
   const std::vector<NodeName> replicas = world.replicas();
   world.crash(replicas[0]);
   world.crash(replicas[1]);
-  EXPECT_TRUE(world.eventually([&] { return all_raise("chain_unreadable"); }, 6s));
+  EXPECT_TRUE(world.eventually([&] { return all_raise("chain_stalled"); }, 6s));
   world.start(replicas[0]);
   world.start(replicas[1]);
   EXPECT_TRUE(

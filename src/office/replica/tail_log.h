@@ -1,4 +1,4 @@
-// The spans of a tail (tail.h) on its disk (docs/internals/formats/board.md). Blocks, and belongs
+// The spans of a tail (tail.h) on its disk (docs/internals/formats/office.md). Blocks, and belongs
 // to one lane. It outlasts a failure: the next call opens the log again.
 #pragma once
 

@@ -27,7 +27,7 @@ class StatusBesideAStuckReplica : public testing::Test {
     }
   }
 
-  // Nobody reads meanwhile, since a read would bring the status up to date. Gives the furthest
+  // Nobody reads meanwhile. Gives the furthest
   // position that any node has shown.
   Position watch_for(Duration length) {
     Position shown;
@@ -83,9 +83,16 @@ TEST_F(StatusBesideAStuckReplica, IsThatOfTheEarlierPointAfterADeath) {
   expect_status_like_a_read_on("o3");
 }
 
-TEST_F(StatusBesideAStuckReplica, AndWhileTheOtherTwoAreCutOffFromEachOther) {
+TEST_F(StatusBesideAStuckReplica, IsCurrentThoughTheOtherTwoAreCutOffFromEachOther) {
   world.network.faults.cut = {{"o1", "o3"}, {"o3", "o1"}};
-  expect_status_like_a_read_on("o1");
+  world.link().divert = [&](const SharedBytes& file) {
+    for (const char* node : {"o1", "o3"}) world.deliver(file, node);
+  };
+  world.run_for(15s);
+  const Position sent = world.plant().store().position();
+  EXPECT_GE(watch_for(1s), sent);
+  EXPECT_EQ(world.chain().report.state, ChainState::live);
+  EXPECT_GE(world.read_on("o1").value().snapshot->position(), sent);
 }
 
 TEST_F(StatusBesideAStuckReplica, IsLiveAsSoonAsItHasCaughtUp) {

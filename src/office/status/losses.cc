@@ -16,7 +16,7 @@ using Nodes = std::vector<NodeName>;
 class Survival {
  public:
   Survival(const Directory& directory, const Roster& roster)
-      : roster_(roster), electorate_(directory.electorate()) {
+      : roster_(roster), members_(directory.members()) {
     for (const auto& [source, record] : directory.sources) {
       Nodes open = record.placement.replicas;
       std::erase_if(open, [&, &source = source](const NodeName& node) {
@@ -42,8 +42,8 @@ class Survival {
 
   // Of the first set of that many members that does any.
   std::string harm_without_any(size_t count, const Nodes& lost = {}) const {
-    if (lost.size() == std::min(count, electorate_.members.size())) return harm_without(lost);
-    for (const NodeName& node : electorate_.members) {
+    if (lost.size() == std::min(count, members_.size())) return harm_without(lost);
+    for (const NodeName& node : members_) {
       if (!lost.empty() && node <= lost.back()) continue;
       Nodes more = lost;
       more.push_back(node);
@@ -60,7 +60,7 @@ class Survival {
 
  private:
   const Roster& roster_;
-  Electorate electorate_;
+  Nodes members_;
   // One chain for each set of open replicas. A read needs any one of them.
   std::map<Nodes, std::string> chains_;
 };

@@ -63,7 +63,9 @@ TEST(Overview, TheLagOfADeadLinkGoesOnGrowingWhenAReplicaFallsSilent) {
 // What one node shows 5 s after the last file has reached all three.
 double lag_of_a_dead_link_s(Duration delay_between_nodes) {
   World world({.nodes = 3});
-  world.run_for(5s);
+  world.run_for(4s);
+  world.plant().idle = true;  // no board could be settled over so slow a network
+  world.run_for(1s);
   world.network.faults.delay_min = world.network.faults.delay_max = delay_between_nodes;
   world.link().divert = [&](const SharedBytes& file) {
     for (const NodeName& node : world.up()) world.deliver(file, node);

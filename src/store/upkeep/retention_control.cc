@@ -90,8 +90,8 @@ void RetentionControl::inherit(const retention_file::Loaded& loaded) {
   retention_file::save(context.fs, context.options.folder, record).IgnoreError();
 }
 
-void RetentionControl::apply(const RetentionRecord& record, bool is_certain) {
-  if (is_certain) hide(record.hidden);
+void RetentionControl::apply(const RetentionRecord& record) {
+  hide(record.hidden);
   if (logged_ == record) return;
   logged_ = in_force_ = record;
   proposal_.reset();

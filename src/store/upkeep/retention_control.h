@@ -29,8 +29,8 @@ class RetentionControl {
   // Before the first report: the site's log has rows that the store has yet to be given again.
   void await_earlier_rows() { awaits_earlier_rows_ = true; }
 
-  // Takes the log's record. Its floors wait unless it `is_certain` that every later read has them.
-  void apply(const RetentionRecord& record, bool is_certain = true);
+  // Takes the log's record, and hides by its floors at once.
+  void apply(const RetentionRecord& record);
   const std::optional<RetentionRecord>& logged() const { return logged_; }
 
   RetentionReport report() const;

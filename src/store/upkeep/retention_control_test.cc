@@ -208,14 +208,13 @@ TEST_F(RetentionControlTest, AConfirmationOnAFullDiskOutlastsARestart) {
   EXPECT_FALSE(node.alarmed("retention_unconfirmed"));
 }
 
-TEST_F(RetentionControlTest, RowsAreHiddenOnlyByARecordThatOutlastsARestartButThenOnAnyDisk) {
+TEST_F(RetentionControlTest, RowsAreHiddenOnlyByARecordOfTheLogButThenOnAnyDisk) {
   restart_with({1000s, {{"a *", 10s}}});
   node.start();
   node.offer(chain.sealed);
   node.machine.disk.freeze();
   control().heed({control().report()}, 1);
   const RetentionRecord record = control().report().proposal.value();
-  control().apply(record, false);
   world.scheduler.run_for(5s);
   EXPECT_EQ(node.table().size(), 200);
 
