@@ -21,11 +21,11 @@ def started(node):
 def stage_a_slow_chain(start_cluster, count):
     """A node with so many workers, and the two others that its reads wait for."""
     cluster = start_cluster(settings={"sql.workers": count})
-    plant, voters = cluster.substations[0], cluster.office[:3]
+    plant = cluster.substations[0]
     plant.write("m v=1 1")
     cluster.wait_current(plant)
-    first, second, _ = sorted(cluster.replicas("s01"), key=lambda one: one in voters)
-    node = next(one for one in voters if one not in (first, second))
+    first, second = cluster.last_two_replicas("s01")
+    node = next(one for one in cluster.office if one.running() and one not in (first, second))
     node.sql(OF_S01)
     return node, (first, second)
 

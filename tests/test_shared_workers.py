@@ -55,9 +55,8 @@ def test_statements_that_wait_for_one_chain_leave_workers_for_another(start_clus
     for plant in cluster.substations:
         plant.write("m v=1 1")
         cluster.wait_current(plant)
-    sound, voters = cluster.replicas("s02"), cluster.office[:3]
-    others = [one for one in cluster.replicas("s01") if one not in sound]
-    node, (first, second, *_) = sound[0], sorted(others, key=lambda one: one in voters)
+    node = next(one for one in cluster.replicas("s02") if one not in cluster.replicas("s01"))
+    first, second = cluster.last_two_replicas("s01")
 
     def read(source):
         return node.post(

@@ -164,6 +164,35 @@ def test_it_is_logged_and_needs_no_worker(start_cluster):
     assert (line["statement"], line["rows"]) == (LATEST, 1)
 
 
+def test_a_chain_that_cannot_be_read_refuses_only_the_statements_that_need_it(start_cluster):
+    cluster = start_cluster(substations=2)
+    for plant in cluster.substations:
+        plant.write(f"of_{plant.name},bay=1 in_{plant.name}=1i 1")
+        cluster.wait_current(plant)
+    node = next(one for one in cluster.office if one not in cluster.replicas("s01"))
+    forms = [
+        "SELECT int_value FROM samples WHERE key = 'of_{0},bay=1'",
+        "SELECT count(DISTINCT key) FROM samples WHERE measurement = 'of_{0}'",
+        "SELECT count(*) FROM samples a JOIN latest b USING (key) "
+        "WHERE a.field = 'in_{0}' AND b.field = 'in_{0}'",
+    ]
+
+    def ask_all(source):
+        return [node.post("/sql", form.format(source)) for form in forms]
+
+    def are_right(answers):
+        return all(answer.ok().json()["rows"] == [[1]] for answer in answers)
+
+    assert are_right(ask_all("s01"))
+    first, second = cluster.last_two_replicas("s01")
+    first.kill()
+    assert are_right(ask_all("s01"))
+    second.kill()
+    assert are_right(ask_all("s02"))
+    for answer in (*ask_all("s01"), node.post("/sql", "SELECT count(*) FROM samples")):
+        assert answer.status == 503 and "no replica can answer for s01" in answer.text
+
+
 def test_while_nodes_fail_no_read_goes_back_or_misses_a_new_series(start_cluster):
     """Each write adds a series, and raises a counter in the same request."""
     cluster = start_cluster(substations=3)

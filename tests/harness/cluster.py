@@ -3,6 +3,7 @@
 import copy
 import itertools
 import json
+import re
 import subprocess
 import time
 import urllib.parse
@@ -197,6 +198,19 @@ class Cluster:
     def replicas(self, source: str = "s01") -> list[Node]:
         urls = self.chain(source)["replicas"]
         return [node for node in self.office if node.http in urls]
+
+    def last_two_replicas(self, source: str = "s01") -> list[Node]:
+        """Kills one replica, and waits until the office can do without the other two as well."""
+        *left, first = self.replicas(source)
+        first.kill()
+        asked = next(node for node in self.office if node not in (first, *left))
+
+        def can_spare_them() -> bool:
+            keepers = re.findall("keepers are (.*)", asked.log.read_text())[-1].split(", ")
+            return len(keepers) == 4 and sum(node.name in keepers for node in left) < 2
+
+        wait_until(can_spare_them, "four keepers, of which they are one at most")
+        return left
 
     def wait_current(self, plant: Substation, timeout: float = 60) -> None:
         """Waits until the office has all that `plant` has saved. Adds a sample to db "harness"."""
