@@ -84,8 +84,7 @@ def test_a_chain_whose_replicas_are_down_says_so_and_spares_the_others(start_clu
     open_data(page, node)
     page.type("#search", "amps")
     page.wait_for("#search-note", "2 found")
-    for replica in cluster.last_two_replicas("s01"):
-        replica.kill()
+    cluster.last_replica("s01").kill()
     page.wait_for("#search-notices", "s01 is left out")
     page.wait_for("#search-note", "1 found")
     page.find("a[href='#chains']").click()

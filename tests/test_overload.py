@@ -19,15 +19,15 @@ def started(node):
 
 
 def stage_a_slow_chain(start_cluster, count):
-    """A node with so many workers, and the two others that its reads wait for."""
+    """A node with so many workers, and the one that its reads wait for."""
     cluster = start_cluster(settings={"sql.workers": count})
     plant = cluster.substations[0]
     plant.write("m v=1 1")
     cluster.wait_current(plant)
-    first, second = cluster.last_two_replicas("s01")
-    node = next(one for one in cluster.office if one.running() and one not in (first, second))
+    last = cluster.last_replica("s01")
+    node = next(one for one in cluster.office if one.running() and one is not last)
     node.sql(OF_S01)
-    return node, (first, second)
+    return node, [last]
 
 
 @contextlib.contextmanager

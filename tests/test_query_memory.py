@@ -81,8 +81,7 @@ def test_a_draft_keeps_no_rule_for_each_of_many_like_series(cluster):
 
 def test_a_query_does_not_wait_for_replicas_that_are_long_gone(cluster):
     cluster.wait_current(cluster.substations[0])
-    for node in cluster.last_two_replicas():
-        node.kill()
+    cluster.last_replica().kill()
     left = next(node for node in cluster.office if node.running())
 
     def fails_at_once():

@@ -56,21 +56,19 @@ def test_statements_that_wait_for_one_chain_leave_workers_for_another(start_clus
         plant.write("m v=1 1")
         cluster.wait_current(plant)
     node = next(one for one in cluster.replicas("s02") if one not in cluster.replicas("s01"))
-    first, second = cluster.last_two_replicas("s01")
+    last = cluster.last_replica("s01")
 
     def read(source):
         return node.post(
             "/sql", f"SELECT range FROM samples, {MANY_ROWS} WHERE source = '{source}'"
         )
 
-    first.pause()
-    second.pause()
+    last.pause()
     with ThreadPoolExecutor(12) as threads:
         waiting = [threads.submit(read, "s01") for _ in range(12)]
         wait_until(lambda: len(workers(node)) > 4, "a queue for the workers")
         assert read("s02").status == 200
-        assert not any(one.done() for one in waiting)
-        first.resume()
-        second.resume()
-        assert {one.result().status for one in waiting} <= {200, 503}
+        # None has run out of time in the queue.
+        assert all("no replica can answer for s01" in one.result().text for one in waiting)
+    last.resume()
     wait_until(lambda: read("s01").ok(), "the chain's return")

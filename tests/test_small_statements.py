@@ -184,10 +184,9 @@ def test_a_chain_that_cannot_be_read_refuses_only_the_statements_that_need_it(st
         return all(answer.ok().json()["rows"] == [[1]] for answer in answers)
 
     assert are_right(ask_all("s01"))
-    first, second = cluster.last_two_replicas("s01")
-    first.kill()
+    last = cluster.last_replica("s01")
     assert are_right(ask_all("s01"))
-    second.kill()
+    last.kill()
     assert are_right(ask_all("s02"))
     for answer in (*ask_all("s01"), node.post("/sql", "SELECT count(*) FROM samples")):
         assert answer.status == 503 and "no replica can answer for s01" in answer.text

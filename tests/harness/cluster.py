@@ -199,18 +199,21 @@ class Cluster:
         urls = self.chain(source)["replicas"]
         return [node for node in self.office if node.http in urls]
 
-    def last_two_replicas(self, source: str = "s01") -> list[Node]:
-        """Kills one replica, and waits until the office can do without the other two as well."""
-        *left, first = self.replicas(source)
-        first.kill()
-        asked = next(node for node in self.office if node not in (first, *left))
+    def last_replica(self, source: str = "s01") -> Node:
+        """Kills two replicas, and waits until the office can do without the third as well."""
+        *lost, last = replicas = self.replicas(source)
+        others = [node for node in self.office if node not in replicas]
+        for node in others:  # so that none makes a new copy
+            (node.data / "chains").mkdir(exist_ok=True)
+            (node.data / "chains" / source).touch()
+        for node in lost:
+            node.kill()
 
-        def can_spare_them() -> bool:
-            keepers = re.findall("keepers are (.*)", asked.log.read_text())[-1].split(", ")
-            return len(keepers) == 4 and sum(node.name in keepers for node in left) < 2
+        def has_four_keepers(node: Node) -> bool:
+            return re.findall("keepers are (.*)", node.log.read_text())[-1].count(",") == 3
 
-        wait_until(can_spare_them, "four keepers, of which they are one at most")
-        return left
+        wait_until(lambda: all(map(has_four_keepers, others)), "four keepers")
+        return last
 
     def wait_current(self, plant: Substation, timeout: float = 60) -> None:
         """Waits until the office has all that `plant` has saved. Adds a sample to db "harness"."""
