@@ -29,9 +29,11 @@ void BoardCopy::follow(const board::Chain& chain) {
   if (!stood_.empty()) report();
 }
 
-void BoardCopy::advance(uint64_t ruling, std::optional<int64_t> through_ns) {
+void BoardCopy::advance(uint64_t ruling, std::optional<int64_t> through_ns,
+                        std::optional<Duration> lag) {
   drop_stale_snapshots();
   note_tip(ruling, through_ns);
+  stood_.back().current_at = lag ? std::optional(runtime_.now() - *lag) : std::nullopt;
   if (!sent_ || sent_->ruling != ruling || sent_->tip() != stood_.back().point ||
       !hash_at(chain_.point.position) || !chain_.asked.empty()) {
     report();
@@ -62,7 +64,7 @@ void BoardCopy::note_tip(uint64_t ruling, std::optional<int64_t> through_ns) {
   }
   stood_.back().point.through_ns = through_ns;
   while (stood_.size() > kStoodMax ||
-         (stood_.size() > 1 && stood_.front().point.position < chain_.point.position)) {
+         (stood_.size() > 1 && stood_[1].point.position < chain_.point.position)) {
     stood_.pop_front();
   }
 }
@@ -95,6 +97,13 @@ Duration BoardCopy::beyond_for(Position position) const {
   return next == stood_.end() ? 0s : runtime_.now() - next->since;
 }
 
+std::optional<Duration> BoardCopy::lag_at(Position position) const {
+  const auto next = std::ranges::upper_bound(stood_, position, {},
+                                             [](const Stood& one) { return one.point.position; });
+  if (next == stood_.begin() || !std::prev(next)->current_at) return std::nullopt;
+  return runtime_.now() - *std::prev(next)->current_at;
+}
+
 bool BoardCopy::is_wanted(Position position) const {
   return std::ranges::count(wanted_, position) > 0;
 }
@@ -103,7 +112,7 @@ board::Report BoardCopy::make_report() const {
   board::Report report{
       .ruling = stood_under_, .is_whole = true, .knew = chain_.point.position, .floor = floor_};
   size_t left = stood_.size();
-  for (const auto& [point, since] : stood_) {
+  for (const auto& [point, since, current_at] : stood_) {
     const bool is_recent = left-- <= board::Report::kRecentPoints;
     if (is_recent || is_wanted(point.position)) report.points.push_back(point);
   }

@@ -33,8 +33,9 @@ class BoardCopy {
   // The chain, on the latest settled board.
   void follow(const board::Chain& chain);
   // Call it when the store has changed, and every tick. The store has applied `ruling`.
-  // `through_ns` goes with its present position, and is empty while it is withheld.
-  void advance(uint64_t ruling, std::optional<int64_t> through_ns);
+  // `through_ns` goes with its present position, and so does `lag`.
+  void advance(uint64_t ruling, std::optional<int64_t> through_ns,
+               std::optional<Duration> lag = {});
   // In place of `advance`, while the store must count for no point and serve no read.
   void withdraw();
 
@@ -44,6 +45,9 @@ class BoardCopy {
   const board::Chain& chain() const { return chain_; }
   // For how long the store has had more than that.
   Duration beyond_for(Position position) const;
+
+  // The most that a read up to there lags, by when the store last stood there or before.
+  std::optional<Duration> lag_at(Position position) const;
 
   // Why `read` would fail at once, though the replica may soon catch up.
   Status check(uint64_t ruling, const board::Point& point) const;
@@ -55,6 +59,7 @@ class BoardCopy {
   struct Stood {
     board::Point point;
     Duration since{};
+    std::optional<Duration> current_at;  // it had all that the plant had saved by then
   };
   struct Kept {
     SnapshotPtr snapshot;
@@ -77,7 +82,7 @@ class BoardCopy {
   board::Chain chain_{.standing = board::Standing::inherited};
   std::vector<Position> wanted_;  // the board's point, and what it asks about
   uint64_t stood_under_ = 0;      // a ruling
-  std::deque<Stood> stood_;       // from the board's point on, and last the tip
+  std::deque<Stood> stood_;       // from just before the board's point, and last the tip
   std::map<Position, uint64_t> passed_;
   Position floor_;
   std::optional<board::Report> sent_;

@@ -151,6 +151,22 @@ TEST_F(EarlierRead, AQuietSpellBeforeThePointIsNoLag) {
   EXPECT_LT(world.read_on("o3").value().status.lag_s.value_or(0), 15);
 }
 
+TEST(EarlierReadsLag, ItIsThatOfThePointThoughTheReplicaHasJustLeaptAhead) {
+  World world({});
+  world.run_for(3s);
+  std::vector<SharedBytes> late;
+  world.link().divert = [&](const SharedBytes& file) { late.push_back(file); };
+  world.run_for(10s);
+  for (const char* node : {"o2", "o3"}) world.machine(node).lane_delay_max = 1h;
+  const Position before = world.read_on("o1").value().snapshot->position();
+  for (const SharedBytes& file : late) world.deliver(file, "o1");
+  ASSERT_TRUE(world.scheduler.run_until(
+      [&] { return world.office("o1").peek("s01")->position() > before + 100; }, 1s));
+  const PinnedSource read = world.read_on("o1").value();
+  ASSERT_EQ(read.snapshot->position(), before);
+  EXPECT_GE(read.status.lag_s, 10);
+}
+
 TEST_F(EarlierRead, TheStatusShowsItsLag) {
   world.crash("o1");
   world.run_for(20s);

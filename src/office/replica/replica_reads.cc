@@ -35,7 +35,13 @@ bool Replica::may_report() const {
 void Replica::advance_copy() {
   // The time must go with the position, and `store_changed` is about to run.
   if (store_->position() != position_) return;
-  may_report() ? copy_.advance(record_.ruling(), clock_.checked_ns()) : copy_.withdraw();
+  if (may_report()) {
+    const Result<Duration> lag = manifests_.lag(now());
+    copy_.advance(record_.ruling(), clock_.checked_ns(),
+                  lag.ok() ? std::optional(*lag) : std::nullopt);
+  } else {
+    copy_.withdraw();
+  }
   heed_point();
 }
 
@@ -205,11 +211,15 @@ void Replica::take_peers_lag(SourceStatus& status) const {
 SourceStatus Replica::status_at(const board::Point& point, const Boundary& last) const {
   SourceStatus shown = status();
   take_peers_lag(shown);
-  const Duration trails_by = copy_.beyond_for(point.position);
-  if (trails_by >= kHeldAfter) {
-    shown = clock_.status_at(std::move(shown), last, point.through_ns);
-  } else if (shown.lag_s) {
-    *shown.lag_s += to_seconds(trails_by);
+  const bool is_held = copy_.beyond_for(point.position) >= kHeldAfter;
+  if (point.position < position() && (shown.lag_s || is_held)) {
+    // The store may have leapt ahead by hours in a moment.
+    const std::optional<Duration> lag = copy_.lag_at(point.position);
+    if (!is_held && lag && *lag < from_seconds(*shown.lag_s) + kHeldAfter) {
+      shown.lag_s = std::max(*shown.lag_s, to_seconds(*lag));
+    } else {
+      shown = clock_.status_at(std::move(shown), last, point.through_ns);
+    }
   }
   shown.complete_through_ns = point.through_ns;
   CompleteThrough::Caveat caveat = clock_.caveat();
