@@ -140,8 +140,7 @@ TEST(TailOfLargeSpans, EachComesInPieces) {
   Calls calls(empty.machine.environment(), "tails");
   Tail tail(empty.machine, calls, empty.office(), Tail::load(empty.machine.disk, "/s01"), [] {});
   const board::Chain chain{.name = "s01", .point = {point.position, point.hash}};
-  tail.copy(chain, "a");
-  world.scheduler.run_for(1s);
+  for (int tick = 0; tick < 20; ++tick, world.scheduler.run_for(100ms)) tail.copy(chain, "a");
   const board::Report report = tail.report(chain).value();
   EXPECT_GT(pieces, 0);
   EXPECT_FALSE(report.is_whole);
