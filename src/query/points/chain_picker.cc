@@ -87,8 +87,9 @@ void ChainPicker::fetch(const std::string& url, TermsRequest request, Coverage& 
   coverage.catalog_id = request.catalog_id;
   coverage.known = request.known;
   if (std::exchange(coverage.ruling, request.chain.point.ruling) != coverage.ruling)
-    coverage.series = 0;
-  if (is_whole) coverage.series = std::max(coverage.series, request.chain.point.point.series);
+    coverage.series.reset();
+  if (is_whole)
+    coverage.series = std::max(coverage.series.value_or(0), request.chain.point.point.series);
   coverage.failures = is_whole ? 0 : coverage.failures + 1;
   coverage.next_fetch_at = monotonic_now() + kFetchPause;
   last_.reset();

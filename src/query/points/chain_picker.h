@@ -37,9 +37,10 @@ class ChainPicker {
  private:
   struct Coverage {
     ChainIndex::Chain number = 0;
-    // It has all the names of a point with these two.
+    // It has all the names of a point with these two. After a break, even one of no series has
+    // some.
     uint64_t ruling = 0;
-    uint64_t series = 0;
+    std::optional<uint64_t> series = 0;
     // Where the last fetch has ended. After a lineage break, each replica has a catalog of its own.
     uint64_t catalog_id = 0;
     SeriesId known = 0;

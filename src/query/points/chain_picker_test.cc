@@ -33,7 +33,7 @@ struct ChainPickerTest : testing::Test {
 
   Result<TermsReply> fetch(const std::string& url, const TermsRequest& request) {
     const std::scoped_lock lock(mutex);
-    if (is_cut_off || url == dead_url) return unavailable("cut off");
+    if (is_cut_off || url == dead_url) return unavailable("refusal {}", ++refusals);
     const auto& [catalog, id, ruling, standing] = chains[std::stoul(request.chain.source)];
     const SeriesId first = id == request.catalog_id ? request.known : 0;
     const SeriesId end = std::min(first + 7, catalog->size());
@@ -85,6 +85,7 @@ struct ChainPickerTest : testing::Test {
   std::mutex mutex;
   std::vector<Chain> chains{kChains};
   std::atomic<bool> is_cut_off = false;
+  std::atomic<int> refusals = 0;
   std::string dead_url;
   Locations sources;
   std::optional<ChainPicker> picker{std::in_place, std::bind_front(&ChainPickerTest::fetch, this)};
@@ -120,6 +121,21 @@ TEST_F(ChainPickerTest, AChainWithNewOrOtherNamesIsPickedUntilTheyAreFetched) {
   wait_until_covered();
   EXPECT_THAT(pick({.keys = {{"new"}}}), ElementsAre(3));
   EXPECT_THAT(pick({.keys = {{"other"}}}), ElementsAre(4));
+}
+
+TEST_F(ChainPickerTest, ANewLineageThatHasNoSeriesYetStillHasTheOldOnes) {
+  add(3, {"", "old", "v"});
+  Points broken = *points();
+  broken.shown[3] = {.ruling = 1};
+  const auto pick_there = [&] {
+    const auto outlook = picker->look_at(std::make_shared<const Points>(broken));
+    return picker->pick(*outlook, {.keys = {{"old"}}});
+  };
+  is_cut_off = true;
+  while (refusals < 2) {
+    ASSERT_THAT(pick_there(), ElementsAre(3));
+    std::this_thread::sleep_for(1ms);
+  }
 }
 
 TEST_F(ChainPickerTest, NamesComeFromTheNextReplicaIfTheFirstFails) {
