@@ -172,6 +172,7 @@ def test_a_restored_office_gives_up_nothing_from_before_a_parting(start_cluster,
         return len(cluster.chain()["breaks"]) == 2
 
     with_all_stopped(cluster.office, lose_the_old_history)
+    wait_until(lambda: weir("override", "s01", "--confirm", *office.target), "the override")
     wait_until(follow_the_runbook, "the gap's break")
     cluster.wait_for_rows(VALUES, [[1], [3]])
     plant.write("m value=4 4")

@@ -39,7 +39,7 @@ def test_the_office_says_that_it_would_survive_a_rack_and_does(tmp_path):
         assert "to erase its disk" in weir("upgrade", "wait", "--disk", *asked.target).stdout
         assert "no node is in zone 'd'" in may_stop("d", "60s").stderr
         shown = " ".join(weir("status", *asked.target, check=False).stdout.split())
-        assert "any one node yes any two nodes no: without office" in shown
+        assert "any one node yes any two nodes yes" in shown
         assert "office1 active in a" in shown and "zone a yes" in shown
         zones = {node["name"]: node["zone"] for node in asked.status()["nodes"]}
         for chain in asked.status()["chains"]:

@@ -76,7 +76,7 @@ Status check_urls(const HttpRequest& request, bool has_tls) {
 HttpResponse command(Host& host, Office& office, const HttpRequest& request) {
   const std::string verb = request.path.substr(std::min(kCommandPath.size(), request.path.size()));
   // These have routes of their own, which do more than change the directory.
-  if (verb == "token" || verb == "upgrade" || verb == "override" || verb == "retention" ||
+  if (verb == "token" || verb == "upgrade" || verb.starts_with("override") || verb == "retention" ||
       verb == "backed-up" || verb.starts_with("cold"))
     return say(not_found("no such route"));
   const Status safe = check_urls(request, host.config().clients.tls != nullptr);

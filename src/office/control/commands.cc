@@ -264,6 +264,12 @@ class Planner {
   // The open replicas' reports, if they are a majority and have seen every ruling.
   Result<std::vector<const ReplicaReport*>> witnesses(const SourceRecord& source) const {
     if (argument("reason").empty()) return invalid("give a reason, for the audit trail");
+    if (const board::Chain* chain = roster_.chain(argument("source"));
+        chain != nullptr && chain->standing == board::Standing::lost) {
+      return refused(
+          "{0} has lost rows that it had shown. To give them up, first run `weir override {0}`",
+          chain->name);
+    }
     std::vector<const ReplicaReport*> open =
         ruling_replicas(argument("source"), source.placement, roster_);
     std::erase_if(open, [&](const ReplicaReport* report) {

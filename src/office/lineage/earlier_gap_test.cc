@@ -164,6 +164,7 @@ TEST_F(EarlierGapTest, WithoutAnOverrideQueriesAreRefusedUntilItIsFilled) {
   world.run_for(2s);
   EXPECT_THAT(world.alarm_codes(), testing::IsSupersetOf({"gap_lost", "chain_lost"}));
   EXPECT_FALSE(world.read().ok());
+  EXPECT_THAT(message_of(world.run("new-lineage", kRuling).status()), HasSubstr("weir override"));
   EXPECT_EQ(import(exported), ok());
   expect_all_is_back_but({});
 }
