@@ -150,7 +150,8 @@ void BoardCopy::look_up(Position position) {
   if (runtime_.now() < look_up_at_) return;
   look_up_at_ = Duration::max();
   runtime_.offload(
-      kLane, [snapshot = store_.snapshot(), position] { return snapshot->as_of(position); },
+      look_up_lane(),
+      [snapshot = store_.snapshot(), position] { return snapshot->as_of(position); },
       lifetime_.guard([this, position, under = stood_under_,
                        tip = store_.position()](const Result<SnapshotPtr>& found) {
         const bool is_there = found.ok() && (*found)->position() == position;
@@ -217,7 +218,7 @@ void BoardCopy::read(uint64_t ruling, const board::Point& point,
   };
   if (is_at_point) return compare(store_.snapshot());
   runtime_.offload(
-      kLane,
+      "rewind-" + store_.source(),
       [present = store_.snapshot(), point] {
         return present->rewound(point.position, static_cast<SeriesId>(point.series));
       },

@@ -16,8 +16,6 @@ namespace weir::office {
 // under way then still ends.
 class BoardCopy {
  public:
-  static constexpr std::string_view kLane = "office-points";
-
   // How the store stands to the point of the latest board.
   enum class Stand : uint8_t {
     unknown,  // it is under another ruling, or has yet to look
@@ -48,6 +46,9 @@ class BoardCopy {
 
   // The most that a read up to there lags, by when the store last stood there or before.
   std::optional<Duration> lag_at(Position position) const;
+
+  // For finding a boundary, which may wait for the cold store. No read queues behind that.
+  Lane look_up_lane() const { return "look-up-" + store_.source(); }
 
   // Why `read` would fail at once, though the replica may soon catch up.
   Status check(uint64_t ruling, const board::Point& point) const;

@@ -244,7 +244,7 @@ void Replica::note_held_point() {
     return;
   }
   node_.environment.runtime.offload(
-      BoardCopy::kLane,
+      copy_.look_up_lane(),
       [snapshot = store_->snapshot(), position = chain.point.position] {
         return snapshot->boundaries_at({position});
       },

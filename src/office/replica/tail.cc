@@ -8,13 +8,14 @@
 namespace weir::office {
 namespace {
 
-// Not the lane of the history's copy, which keeps a disk busy for hours.
-constexpr std::string_view kLane = "office-tails";
 constexpr uint64_t kReplyBytesMax = uint64_t{1} << 20;
 constexpr size_t kReplySpansMax = 256;
 constexpr Duration kFetchTimeout = 3s;
 constexpr Duration kRetryAfter = 1s;
 constexpr Duration kWantedFor = 1s;
+
+// Not a lane of the history's copy, which is busy for hours.
+Lane lane_of(const OfficeStore& store) { return "tail-" + store.source(); }
 
 Result<TailFetch::Reply> read_spans(const std::vector<SpanPtr>& spans, const TailFetch& fetch) {
   TailFetch::Reply reply;
@@ -71,7 +72,7 @@ void Tail::answer(Runtime& runtime, const OfficeStore& store, const TailFetch& f
   const Position after =
       store.applied().position - std::min(beyond, store.applied().position.value);
   runtime.offload(
-      kLane,
+      lane_of(store),
       [spans = store.spans_after(after, kReplySpansMax), fetch, shown_offset] {
         Result<TailFetch::Reply> reply = read_spans(spans, fetch);
         if (reply.ok()) reply->shown_offset = shown_offset;
@@ -144,7 +145,7 @@ void Tail::keep(const NodeName& peer, TailFetch::Reply reply) {
   std::optional<Landmark> last;
   if (run_->length > 0) last = {tip().position - offset, tip().hash};
   runtime_.offload(
-      kLane,
+      lane_of(store_),
       [log = log_, reply = std::move(reply), last, offset,
        ruling = run_->ruling]() mutable -> Result<std::vector<TailLog::Entry>> {
         WEIR_ASSIGN(const std::vector<SpanPtr> spans, check_spans(std::move(reply), last));
@@ -178,7 +179,8 @@ void Tail::tend(const board::Chain& chain, bool is_last) {
   is_busy_ = true;
   run_.reset();
   runtime_.offload(
-      kLane, [log = log_] { return log->remove(); }, lifetime_.guard([this](const Status& removed) {
+      lane_of(store_), [log = log_] { return log->remove(); },
+      lifetime_.guard([this](const Status& removed) {
         if (!removed.ok()) return fail(removed);
         is_busy_ = false;
         entries_.clear();
@@ -193,7 +195,7 @@ void Tail::feed_store(size_t index) {
     fail(verdict.status());
   };
   runtime_.offload(
-      kLane, [log = log_, number = entries_[index].number] { return log->read(number); },
+      lane_of(store_), [log = log_, number = entries_[index].number] { return log->read(number); },
       lifetime_.guard([this, offered](const Result<SharedBytes>& bytes) {
         if (!bytes.ok()) return fail(bytes.status());
         store_.offer(*bytes, lifetime_.guard(offered));

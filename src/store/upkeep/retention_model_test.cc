@@ -233,9 +233,9 @@ class Model {
     }
     if (const RetentionRecord* next = storage::choose_proposal(log_, reports, 1h)) log_ = *next;
     for (Replica& one : replicas_) {
-      if (!log_ || !is_heard(one) || (!is_healed_ && chance(3))) continue;
-      one.control().apply(*log_, !is_faulty(one));
-      if (!is_faulty(one)) one.node.logged = log_;
+      if (!log_ || !is_heard(one) || (!is_healed_ && chance(3)) || is_faulty(one)) continue;
+      one.control().apply(*log_);
+      one.node.logged = log_;
     }
   }
 
