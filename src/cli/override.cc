@@ -6,8 +6,8 @@ namespace {
 
 constexpr const char* kRisk =
     "An override goes on without nodes that are silent. What only they still hold is lost at a\n"
-    "plant. At the office a read may go backward, and the last commands may be undone, revocations\n"
-    "too. Bring the nodes back instead if you can.\n";
+    "plant. At the office a read may go backward, and the last commands may be undone,\n"
+    "revocations too. Bring the nodes back instead if you can.\n";
 
 Action declare(Arguments& arguments) {
   auto source = arguments.option<std::string>("source", "At the office, the chain that waits");

@@ -66,6 +66,7 @@ int64_t restore_with_two_elections(World& world) {
   world.start_plant("s01", std::vector(world.plant().history()));
   world.run_for(3s);
   world.link().loss = 1;
+  world.run_for(2s);  // until the caches have written what they hold in memory
   world.empty_caches();
   EXPECT_EQ(world.run("new-lineage", kRuling).status(), ok());
   return before_ns;

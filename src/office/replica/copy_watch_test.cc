@@ -65,7 +65,7 @@ TEST_F(LastCopies, AReplicaWithoutRoomForThemStaysGated) {
 TEST_F(LastCopies, OneThatRunsOutOfRoomShowsAsGatedAgain) {
   // If it solved the chain itself, it would take each file by a hard link, and lack nothing.
   world.link().divert = [this](const SharedBytes& file) { world.deliver(file, "o2"); };
-  world.machine("o1").disk.faults.full_under = "/chains/";
+  world.machine("o1").disk.faults.full_under = "/data/c";  // its cache and its chains
   world.run_for(5s);
   lose_the_plant();
   EXPECT_TRUE(world.eventually([&] { return has_alarm(world, "copies_missing"); }));
