@@ -12,7 +12,7 @@ build:
 	@cmake --build build/release -j $(JOBS) --target weir
 
 demo: build
-	build/release/weir demo --dir demo --substations 2 --rate 5000 --drop 0.002
+	build/release/weir demo --dir demo --substations 2 --rate 5000 --drop 0.002 --devices
 
 package: build
 	@tools/install package

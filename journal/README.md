@@ -22,6 +22,9 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [Our own replicated log](replicated-log.md)
 - [One encoding of each sealed file](seal-agreement.md)
 - [Saving writes beside a dead node](interims.md)
+- [A fourth node that keeps only the log](log-node.md)
+- [Old samples wait for the link](bulk-pace.md)
+- [What a plant does and tells with nobody there](unattended-plants.md)
 - [Making a plant's limits hold](plant-limits.md)
 - [A write that got no answer expires](write-expiry.md)
 - [Fewer rounds, messages and checks at a plant](plant-rounds.md)

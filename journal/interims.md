@@ -30,6 +30,7 @@ So a notice travels with the gate's answers and with votes, and forces an electi
 - **Two restores before the plant has settled** can leave two interims in either order, and no rule can tell: with A's disk gone, "A and B, then A and C" leaves the same bytes as the reverse. All writes are kept even then.
 - **A voted-out node must not hold.** Its partner can go on with the third node alone, and one restore would hide the interim from both.
 - **`complete_through`.** The office takes a boundary's wall time to mean that it has all that was saved by then. Entries therefore bear the time of the last write that was moved, until all are.
+- **A plant that is restored under other names** crashed its leader, which looked for the two nodes of the interim. It now asks all of its nodes.
 - **Closing at once** left the writes that were under way to expire, which took 4 s. They now get 200 ms, and later ones wait for the log.
 
 The plant sends nothing until the whole interim is in its log. Sending meanwhile would need a second, older time in every file.

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -186,10 +187,19 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<DiskSpace> space(const std::string& folder) override {
-    std::error_code error;
-    const stdfs::space_info space = stdfs::space(folder, error);
-    if (error) return failure("measure", folder, error.value());
-    return DiskSpace{.free_bytes = space.available, .total_bytes = space.capacity};
+    struct statvfs disk{};
+    if (::statvfs(folder.c_str(), &disk) != 0) return failure("measure", folder, errno);
+    DiskSpace space{.free_bytes = disk.f_bavail * disk.f_frsize,
+                    .total_bytes = disk.f_blocks * disk.f_frsize};
+    // Bytes are of no use without inodes. Nodes keep a tenth of a disk free, or 1 GiB, so each of
+    // the last inodes counts for a 64th of that. Some file systems have no limit, and say 0.
+    constexpr uint64_t kFewInodes = 1000;
+    const uint64_t inode_bytes = std::clamp<uint64_t>(space.total_bytes / 640, 1, 16 << 20);
+    if (disk.f_files > 0 && disk.f_favail < kFewInodes &&
+        disk.f_favail <= space.free_bytes / inode_bytes) {
+      space.free_bytes = disk.f_favail * inode_bytes;
+    }
+    return space;
   }
 };
 

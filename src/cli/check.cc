@@ -17,6 +17,8 @@ std::vector<NodeKind> node_kinds() {
   return {{"plant",
            {"plant", "diode"},
            [](const Settings& settings, const NodeConfig& node) -> Status {
+             WEIR_ASSIGN(const auto log_node, read_log_node_options(settings, node));
+             if (log_node) return ok();
              WEIR_TRY(read_plant_options(settings, node).status());
              return check_revoked_file(node);
            }},

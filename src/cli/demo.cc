@@ -20,6 +20,7 @@ const Command kDemo(
       const auto gateways =
           arguments.flag("--gateways", "A gateway behind each substation's diodes");
       const auto second = arguments.flag("--second-office", "The gateways feed two offices");
+      const auto devices = arguments.flag("--devices", "Collect from an RTU and a meter at s01");
       const auto overrides =
           arguments.option<std::vector<std::string>>("--set", "KEY=VALUE, for every node");
       return [=]() -> Status {
@@ -40,7 +41,8 @@ const Command kDemo(
                                    .second_office = *second},
                          .rate = *rate,
                          .drop = *drop,
-                         .overrides = *overrides});
+                         .overrides = *overrides,
+                         .devices = *devices});
       };
     });
 

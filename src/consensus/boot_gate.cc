@@ -21,6 +21,15 @@ std::vector<NodeName> BootGate::waiting_for() const {
   return silent;
 }
 
+std::vector<NodeName> BootGate::unheard() const {
+  std::vector<NodeName> silent = waiting_for();
+  if (!silent.empty() && !group_.log_node.empty() && !group_.is_log_node() &&
+      !has_answered(group_.log_node)) {
+    silent.push_back(group_.log_node);
+  }
+  return silent;
+}
+
 // A disk of another history holds nothing of ours, like an empty one. But the strange disk may be
 // this node's own, so it takes a second node to say which history is ours.
 bool BootGate::has_answered(const NodeName& peer) const {
@@ -31,8 +40,11 @@ bool BootGate::has_answered(const NodeName& peer) const {
 }
 
 bool BootGate::is_outvoted() const {
-  return answers_.size() == 2 && answers_.begin()->second.kin == Kin::other &&
-         answers_.begin()->second.lineage == answers_.rbegin()->second.lineage;
+  std::set<uint64_t> others;
+  return std::ranges::any_of(answers_, [&](const auto& named) {
+    return group_.is_voter(named.first) && named.second.kin == Kin::other &&
+           !others.insert(named.second.lineage).second;
+  });
 }
 
 void BootGate::hear(const NodeName& peer, uint64_t nonce, const Answer& answer) {
@@ -89,8 +101,13 @@ Tidings BootGate::tidings(const ProbeReply& own) const {
       return has_seen_more(witness, group_.index_of(voter), its.last);
     });
   };
+  // The log node counts only where it has stood in for a voter.
+  const auto is_silent = [&](const NodeName& voter) { return !kin.contains(voter); };
+  const bool stands_in = membership.is_wide() && std::ranges::any_of(group_.voters, is_silent);
+  const bool log_node_lacks =
+      stands_in && kin.contains(group_.log_node) && !kin.at(group_.log_node)->whole;
   if (any([](const ProbeReply& one) { return one.has_history; }) &&
-      std::ranges::count_if(group_.voters, lacks) >= std::ssize(group_.voters) / 2 + 1) {
+      std::ranges::count_if(group_.voters, lacks) + (log_node_lacks ? 1 : 0) >= 2) {
     tidings.after_loss = true;
   }
   return tidings;
@@ -101,11 +118,14 @@ void BootGate::judge(const Point& own_synced, bool overridden) {
   if (asking_) {
     Point highest;
     for (const auto& [peer, answer] : answers_) {
-      if (answer.kin == Kin::other) continue;
+      if (answer.kin == Kin::other || !group_.is_voter(peer)) continue;
       highest = std::ranges::max(highest, answer.last, {}, &Point::rank);
     }
     if (enough(std::ranges::max(highest, own_synced, {}, &Point::rank), overridden)) {
       floor_ = highest;
+      asking_ = false;
+    } else if (const std::optional<Point> floor = floor_among_three(highest, own_synced)) {
+      floor_ = floor;
       asking_ = false;
     } else if (predecessor_ && waiting_for().size() == 1) {
       floor_ = std::ranges::max(highest, predecessor_->last, {}, &Point::rank);
@@ -114,6 +134,17 @@ void BootGate::judge(const Point& own_synced, bool overridden) {
     }
   }
   open_ = heard() && own_synced.rank() >= floor_->rank();
+}
+
+// Each entry was on three of the four disks, so on two of any three, and at most one of those is
+// old.
+std::optional<Point> BootGate::floor_among_three(Point highest, const Point& own_synced) const {
+  if (group_.log_node.empty() || unheard().size() != 1 || (wary_ && !heard())) return std::nullopt;
+  if (!group_.is_log_node() && answers_.at(group_.log_node).kin != Kin::other) {
+    highest = std::ranges::max(highest, answers_.at(group_.log_node).last, {}, &Point::rank);
+  }
+  const Stage stage = std::ranges::max(highest, own_synced, {}, &Point::rank).membership.stage;
+  return stage == Stage::wide_sealed ? std::optional(highest) : std::nullopt;
 }
 
 bool BootGate::enough(const Point& most_advanced, bool overridden) const {

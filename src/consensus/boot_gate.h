@@ -32,8 +32,10 @@ class BootGate {
   const Point& floor() const { return *floor_; }
   Term highest_term() const { return highest_term_; }
 
-  // Those to probe with `nonce()`.
+  // The voters that have yet to answer.
   std::vector<NodeName> waiting_for() const;
+  // Those to probe with `nonce()`.
+  std::vector<NodeName> unheard() const;
   uint64_t nonce() const { return nonce_; }
   void hear(const NodeName& peer, uint64_t nonce, const Answer& answer);
   // That answer came from a machine that has been replaced.
@@ -62,6 +64,7 @@ class BootGate {
 
  private:
   bool has_answered(const NodeName& peer) const;
+  std::optional<Point> floor_among_three(Point highest, const Point& own_synced) const;
   bool enough(const Point& most_advanced, bool overridden) const;
 
   const Group& group_;

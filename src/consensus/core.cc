@@ -31,9 +31,10 @@ Core::Core(Group group, Tuning tuning, const Stored& stored, uint64_t seed, Hera
       stored_{stored.term, stored.base.position} {
   // A first try comes early: where a leader exists, a trial disturbs nothing.
   election_ticks_left_ = 1 + static_cast<int>(random_() % 4);
+  if (group_.is_log_node()) reset_election_timer();
   probe();
   judge_gate();
-  if (group_.quorum() == 1 && may_stand()) stand(false);
+  if (group_.voters.size() == 1 && may_stand()) stand(false);
 }
 
 void Core::tick() {
@@ -59,7 +60,7 @@ BootGate::Kin Core::kin_of(const Message& message) const {
 }
 
 void Core::probe() {
-  for (const NodeName& peer : gate_.waiting_for()) send(peer, Probe{gate_.nonce()});
+  for (const NodeName& peer : gate_.unheard()) send(peer, Probe{gate_.nonce()});
 }
 
 ProbeReply Core::answer(uint64_t nonce) const {
@@ -88,7 +89,7 @@ void Core::note_confirmed() {
 }
 
 void Core::receive(const NodeName& from, Message message) {
-  if (!group_.is_voter(from)) return;
+  if (!group_.is_member(from)) return;
   if (const auto* probe = std::get_if<Probe>(&message.body)) {
     return send(from, answer(probe->nonce));
   }
@@ -226,6 +227,7 @@ Status Core::hand_over(const NodeName& successor) {
 }
 
 Status Core::check_override() const {
+  if (group_.is_log_node()) return refused("the log node cannot go on without two voters");
   const bool pair_waits = leader_.empty() && log_.last().membership.stage != Stage::all;
   return gate_.is_open() && !pair_waits ? refused("this node waits for no peer") : ok();
 }

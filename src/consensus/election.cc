@@ -14,6 +14,8 @@ constexpr int kTrialTicksSpread = 3;
 constexpr int kOrphanTicks = 2 * (kTrialTicksMin + kTrialTicksSpread);
 constexpr int kBackOffMax = 8;
 constexpr int kQuietTicksMax = 4;
+// The log node leads only to pass on entries that no voter which runs has, so the voters go first.
+constexpr int kLogNodeLateTicks = 4;
 
 }  // namespace
 
@@ -38,9 +40,12 @@ int Core::quiet_ticks() const {
 
 void Core::reset_election_timer() {
   election_ticks_left_ = kElectionTicksMin + static_cast<int>(random_() % kElectionTicksSpread);
+  if (group_.is_log_node()) election_ticks_left_ += 2 * kLogNodeLateTicks;
 }
 
 bool Core::may_stand() const {
+  // Under `wide`, a gate may not have asked this node for its term.
+  if (group_.is_log_node() && electorate().stage != Stage::wide_sealed) return false;
   return gate_.is_open() && disk_well() && group_.decides(group_.self, electorate()) &&
          ticks_ >= stands_from_tick_;
 }
@@ -56,7 +61,7 @@ void Core::stand(bool trial, bool handed_over, std::optional<uint64_t> id) {
     election_ticks_left_ *= std::min(1 + failed_elections_, kBackOffMax);
   }
   campaign_ = {.id = id.value_or(random_()), .trial = trial, .supporters = {group_.self}};
-  for (const NodeName& peer : group_.other_voters()) {
+  for (const NodeName& peer : group_.peers()) {
     send(peer,
          VoteRequest{campaign_->id, trial, log_.last(), handed_over, refusers_.erase(peer) > 0});
   }
@@ -64,21 +69,21 @@ void Core::stand(bool trial, bool handed_over, std::optional<uint64_t> id) {
 }
 
 void Core::count_votes() {
-  if (!campaign_ || campaign_->supporters.size() < group_.quorum()) return;
+  if (!campaign_ || campaign_->supporters.size() < group_.quorum(electorate())) return;
   if (campaign_->trial) return stand(false);
   if (stored_.term != term_) return;
   const bool warm = has_served_ && !campaign_->has_fresh_supporter;
   campaign_->tidings.add(tidings());
-  std::vector<std::string> announcements =
-      herald_.announce(campaign_->tidings, log_.last().log_time);
+  Announcement announcement = herald_.announce(campaign_->tidings, log_.last().log_time);
   campaign_.reset();
   failed_elections_ = 0;
   wanted_base_.reset();
   leader_ = group_.self;
   leader_silent_ticks_ = kLoyaltyTicks;
-  const uint64_t epoch = epoch_id(random_(), warm);
+  const uint64_t epoch = epoch_id(random_(), warm || announcement.precedes_old_requests);
   leadership_.emplace(group_, tuning_,
-                      Leadership::Opening{term_, epoch, electorate(), std::move(announcements)},
+                      Leadership::Opening{term_, epoch, electorate(), condition_.may_widen,
+                                          std::move(announcement.payloads)},
                       log_, outbox_);
 }
 
@@ -94,7 +99,10 @@ void Core::on(const NodeName& from, Term term, const VoteRequest& request) {
     const bool outranked = request.last.rank() > log_.last().rank() || from < group_.self;
     if (granted && outranked && campaign_ && campaign_->trial) campaign_.reset();
     // The other has lost the leader too, and cannot win, so this one need wait no longer.
-    if (!worthy && !loyal && !campaign_) election_ticks_left_ = 1;
+    if (!worthy && !loyal && !campaign_) {
+      election_ticks_left_ =
+          std::min(election_ticks_left_, group_.is_log_node() ? kLogNodeLateTicks : 1);
+    }
     return send(from, VoteReply{request.campaign, granted});
   }
   if (!worthy || (loyal && !request.handed_over) || (!vote_.empty() && vote_ != from)) {

@@ -11,12 +11,16 @@ using Term = Ordinal<struct TermTag>;
 
 // Moves one step at a time. From `pair` on, commits and elections need both other voters. `sealed`
 // adds that both are known to have stored `pair`, which lets them boot without the third.
-enum class Stage : uint8_t { all, pair, sealed };
+// In the other direction, from `wide` on they need three of the voters and the log node.
+// `wide_sealed` adds that three have stored `wide`, which lets any three boot.
+enum class Stage : uint8_t { all, pair, sealed, wide, wide_sealed };
 
 struct Membership {
   Stage stage = Stage::all;
-  uint8_t out = 0;  // an index into the sorted voters; 0 under `all`
+  uint8_t out = 0;  // an index into the sorted voters; 0 unless one is out
 
+  bool has_one_out() const { return stage == Stage::pair || stage == Stage::sealed; }
+  bool is_wide() const { return stage == Stage::wide || stage == Stage::wide_sealed; }
   bool operator==(const Membership&) const = default;
 };
 

@@ -87,7 +87,8 @@ void Core::acknowledge() {
                     .ailing = condition_.ailing,
                     .ill_served = condition_.ill_served,
                     .hears_orphan = ticks_ < hears_orphan_until_tick_,
-                    .stopping = condition_.stopping});
+                    .stopping = condition_.stopping,
+                    .may_widen = condition_.may_widen});
 }
 
 }  // namespace weir::raft

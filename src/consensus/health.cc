@@ -1,6 +1,7 @@
 // What the node tells people and monitoring about itself.
 #include <fmt/ranges.h>
 
+#include "base/formats.h"
 #include "consensus/node.h"
 
 namespace weir {
@@ -27,6 +28,10 @@ Alarm waiting_alarm(const raft::Core& core) {
             "loses any saved writes that only it still holds."};
   }
   const raft::Membership membership = core.log().last().membership;
+  if (membership.is_wide()) {
+    return {"log_no_leader", fmt::format("{} has no leader to follow", core.group().self),
+            "Check that three of the four nodes run, reach each other and have working disks."};
+  }
   if (membership.stage == raft::Stage::all) {
     return {"log_no_leader", fmt::format("{} has no leader to follow", core.group().self),
             "Check that two of the three voters run, reach each other and have working disks."};
@@ -61,6 +66,14 @@ std::optional<Alarm> voter_alarm(const VoterHealth& voter) {
       "It rejoins once it has caught up. If it does not, check its disk and its network."};
 }
 
+std::optional<Alarm> log_node_alarm(const VoterHealth& node) {
+  if (std::max(node.silent_for, node.stalled_for) < kAlarmAfter) return std::nullopt;
+  return Alarm{
+      "log_voter_down",
+      fmt::format("the log node {} stores no entries, so a power cut may stop the link", node.name),
+      "Start it, on an empty disk if need be. It rejoins by itself."};
+}
+
 }  // namespace
 
 void ReplicatedLog::Node::watch_progress() {
@@ -68,7 +81,13 @@ void ReplicatedLog::Node::watch_progress() {
   if (environment_.runtime.now() - served_at_ >= kAlarmAfter) proposals_.failures().forget();
   const bool moved = std::exchange(applied_at_tick_, applied_.position) != applied_.position;
   behind_ticks_ = moved || applied_.position >= core_->saved() ? 0 : behind_ticks_ + 1;
-  core_->set_condition({ailing_ || !keeps_up(), is_ill_served(), stopping_});
+  core_->set_condition({ailing_ || !keeps_up(), is_ill_served(), stopping_, may_widen()});
+}
+
+// The log node knows nothing of the application, and so could not announce a notice.
+bool ReplicatedLog::Node::may_widen() const {
+  return group_.is_log_node() ||
+         (!group_.log_node.empty() && is_in_force(kFormatsOf050) && application_.notices().empty());
 }
 
 bool ReplicatedLog::Node::is_ill_served() {
@@ -108,14 +127,14 @@ bool ReplicatedLog::Node::saves_proposals() const {
       proposals_.are_unheard()) {
     return false;
   }
-  size_t failing = 0;
+  size_t working = 0;
   for (const VoterHealth& voter : core_->voters()) {
     const bool stands_still =
         std::max(voter.silent_for, voter.stalled_for) >= kStandStillTicks * options_.tick;
     if (stands_still && voter.name == group_.self) return false;
-    if (stands_still || voter.voted_out) ++failing;
+    if (!stands_still && !voter.voted_out) ++working;
   }
-  return group_.voters.size() - failing >= group_.quorum();
+  return core_->voters().empty() || working >= group_.quorum(core_->log().last().membership);
 }
 
 LogRole ReplicatedLog::Node::role() const {
@@ -150,8 +169,10 @@ LogStatus ReplicatedLog::Node::status() const {
   status.waiting_for = core_->gate().waiting_for();
   if (core_->gate().heard()) status.floor = core_->gate().floor().position;
   status.voters = core_->voters();
+  const raft::Membership membership = core_->log().last().membership;
+  status.is_wide = membership.is_wide();
   for (const NodeName& voter : group_.voters) {
-    if (group_.decides(voter, core_->log().last().membership)) status.deciders.push_back(voter);
+    if (group_.decides(voter, membership)) status.deciders.push_back(voter);
   }
   return status;
 }
@@ -168,7 +189,9 @@ std::vector<Alarm> ReplicatedLog::Node::alarms() const {
     alarms.push_back(waiting_alarm(*core_));
   }
   for (const VoterHealth& voter : core_->voters()) {
-    if (std::optional<Alarm> alarm = voter_alarm(voter)) alarms.push_back(*std::move(alarm));
+    std::optional<Alarm> alarm =
+        group_.is_voter(voter.name) ? voter_alarm(voter) : log_node_alarm(voter);
+    if (alarm) alarms.push_back(*std::move(alarm));
   }
   if (alarms.empty() && proposals_.failures().length(environment_.runtime.now()) >= kAlarmAfter) {
     alarms.push_back(
@@ -198,7 +221,10 @@ void ReplicatedLog::Node::report(Metrics& metrics) const {
   counter("weir_log_catch_ups_total", "Snapshots fetched from peers", catch_ups_);
   counter("weir_log_bad_messages_total", "Unreadable messages from peers", bad_messages_);
   gauge("weir_log_voted_out", "1 while a long-dead voter is voted out",
-        std::ranges::any_of(now.voters, &VoterHealth::voted_out));
+        std::ranges::any_of(now.voters, [this](const VoterHealth& one) {
+          return one.voted_out && group_.is_voter(one.name);
+        }));
+  if (!group_.log_node.empty()) gauge("weir_log_wide", "1 while the log node counts", now.is_wide);
   for (const VoterHealth& voter : now.voters) {
     metrics.gauge("weir_log_voter_fit", "1 if the voter answers, is current and has a working disk",
                   voter.fit ? 1 : 0, {{"voter", voter.name}});

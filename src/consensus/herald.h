@@ -22,6 +22,12 @@ struct Tidings {
   }
 };
 
+struct Announcement {
+  std::vector<std::string> payloads;  // that follow the opening
+  // Requests from before the nodes started will follow too, so the epoch is not cold (epoch_id.h).
+  bool precedes_old_requests = false;
+};
+
 // An application's part in the opening of a leadership.
 class Herald {
  public:
@@ -29,11 +35,9 @@ class Herald {
 
   // A node that has any as it passes its gate, or hears of any there, forces an election.
   virtual std::set<std::string> notices() const { return {}; }
-  // On a new leader: the payloads that follow its opening. No node offers it a proposal before it
-  // has applied them. The same tidings may reach several leaders.
-  virtual std::vector<std::string> announce(const Tidings& /*tidings*/, Duration /*log_time*/) {
-    return {};
-  }
+  // On a new leader. No node offers it a proposal before it has applied the announcement. The same
+  // tidings may reach several leaders.
+  virtual Announcement announce(const Tidings& /*tidings*/, Duration /*log_time*/) { return {}; }
 };
 
 }  // namespace weir

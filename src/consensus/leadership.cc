@@ -47,8 +47,9 @@ Leadership::Leadership(const Group& group, Tuning tuning, Opening opening, Entry
       log_(log),
       outbox_(outbox),
       announced_(log.last().position + 1 + opening_.announcements.size()) {
+  may_widen_ = opening_.may_widen;
   committed_at_ticks_.push_front(log_.committed());
-  for (const NodeName& name : group_.other_voters()) {
+  for (const NodeName& name : group_.peers()) {
     Follower& follower = followers_[name] = {.sent = sendable_to(name)};
     send_append(name, follower, {});
   }
@@ -69,9 +70,10 @@ void Leadership::judge(const NodeName& name, Follower& follower) const {
 }
 
 void Leadership::count_choking() {
-  bool all_wait = !followers_.empty() && membership().stage == Stage::all;
+  bool all_wait = !followers_.empty() && !membership().has_one_out();
   size_t landed_bytes = 0;
   for (auto& [name, follower] : followers_) {
+    if (!group_.is_voter(name)) continue;
     all_wait = all_wait && follower.fit && follower.silent_ticks == 0 &&
                follower.flights.are_overtaken_by(follower.loyal_after);
     landed_bytes = std::max(landed_bytes, follower.flights.take_landed_bytes());
@@ -80,21 +82,22 @@ void Leadership::count_choking() {
 }
 
 bool Leadership::is_choked() const {
-  return !followers_.empty() && std::ranges::all_of(followers_, [this](const auto& named) {
+  return !followers_.empty() && std::ranges::all_of(voting_followers(), [this](const auto& named) {
     return choked_ticks_ >= kStandsStillTicks + ticks_to_carry(named.second.flights.oldest_bytes());
   });
 }
 
 void Leadership::resign() {
   const auto received = [](const auto& named) { return named.second.agreed; };
-  send(std::ranges::max_element(followers_, {}, received)->first, TakeOver{});
+  auto voters = voting_followers();
+  send(std::ranges::max_element(voters, {}, received)->first, TakeOver{});
 }
 
 // If the path to one follower is bad, the other may have good ones to both. A leader that is merely
 // busy drops forwards too.
 void Leadership::leave_to_better_placed() {
-  for (const auto& [name, follower] : followers_) {
-    for (const auto& [other_name, other] : followers_) {
+  for (const auto& [name, follower] : voting_followers()) {
+    for (const auto& [other_name, other] : voting_followers()) {
       if (hand_over_ || name == other_name) continue;
       const bool is_cut_off = other.hears_orphan && follower.silent_ticks >= kStandsStillTicks;
       if (is_cut_off || (follower.ill_served && follower.fit && pending_.empty())) {
@@ -118,19 +121,20 @@ bool Leadership::should_vote_out(const Follower& peer, const Follower& other) co
 
 bool Leadership::has_prepared_stop() const {
   if (log_.point(log_.committed()).membership.stage == Stage::sealed) return true;
-  if (!std::ranges::all_of(followers_, [this](const auto& named) {
+  if (!std::ranges::all_of(voting_followers(), [this](const auto& named) {
         return has_answered_since_stop(named.second);
       })) {
     return false;
   }
   // All three are there. Unless two that stay are fit to go on, it is no use waiting.
   const auto stays = [](const auto& named) { return named.second.close; };
-  return std::ranges::count_if(followers_, stays) + (stopping_ ? 0 : 1) < 2;
+  return std::ranges::count_if(voting_followers(), stays) + (stopping_ ? 0 : 1) < 2;
 }
 
 void Leadership::tick(bool disk_well, Condition own) {
   disk_well_ = disk_well;
   stopping_ = own.stopping;
+  may_widen_ = own.may_widen;
   const bool any_stops = stopping_ || std::ranges::any_of(followers_, [](const auto& named) {
                            return named.second.stopping;
                          });
@@ -156,26 +160,29 @@ void Leadership::tick(bool disk_well, Condition own) {
     if (any_stops ||
         ++follower.heartbeats_skipped > (in_touch ? kHeartbeatsSkippedMax : idle_skips)) {
       follower.heartbeats_skipped = 0;
+      const bool is_spared = group_.is_voter(name) ? lets_voters_stop_ : !membership().is_wide();
       send(name, Heartbeat{log_.committed(), taken_from(name), health, advanced_at_,
-                           follower.stopping && lets_voters_stop_});
+                           follower.stopping && is_spared});
     }
     // This queues behind the entries in flight, so it is rejected only if some were lost.
     if (!follower.streaming || follower.agreed < follower.sent) send_append(name, follower, {});
   }
   const size_t fit = std::ranges::count_if(
       health, [](const VoterHealth& voter) { return voter.fit && !voter.voted_out; });
-  const bool stuck = fit < group_.quorum() && committed_at_tick == log_.committed();
+  const bool stuck = fit < group_.quorum(membership()) && committed_at_tick == log_.committed();
   stuck_ticks_ = stuck ? stuck_ticks_ + 1 : 0;
   committed_at_ticks_.push_front(log_.committed());
   if (committed_at_ticks_.size() > kCaughtUpTicks) committed_at_ticks_.pop_back();
 
   if (hand_over_) hand_over_->told = false;
   if (hand_over_ && --hand_over_->ticks_left == 0) hand_over_.reset();
-  if (!hand_over_ && (!disk_well || own.ailing)) hand_over({}).IgnoreError();
+  if (!hand_over_ && (!disk_well || own.ailing || group_.is_log_node()))
+    hand_over({}).IgnoreError();
   // The next leader would begin anew to count a peer's silence.
-  const bool awaits_vote =
-      membership().stage == Stage::all &&
-      !std::ranges::all_of(followers_, [](const auto& named) { return named.second.reachable(); });
+  const bool awaits_vote = !membership().has_one_out() &&
+                           !std::ranges::all_of(voting_followers(), [](const auto& named) {
+                             return named.second.reachable();
+                           });
   for (const auto& [name, follower] : followers_) {
     if (!hand_over_ && stopping_ && !awaits_vote && has_answered_since_stop(follower))
       hand_over(name).IgnoreError();
@@ -195,6 +202,7 @@ void Leadership::on(const NodeName& from, const Ack& ack) {
   follower.ill_served = ack.ill_served;
   follower.hears_orphan = ack.hears_orphan;
   follower.stopping = ack.stopping;
+  follower.may_widen = ack.may_widen;
   follower.flights.land_through(ack.agreed);
   follower.loyal_after = ack.heartbeat;
   follower.agreed = ack.agreed;
@@ -221,6 +229,7 @@ void Leadership::on(const NodeName& from, const Reject& reject) {
 }
 
 void Leadership::on(const NodeName& from, const Forward& forward) {
+  if (group_.is_log_node()) return;
   uint64_t& newest = newest_serial_[forward.id.proposer];
   const bool next_in_order =
       forward.id.serial == newest + 1 || (forward.oldest && forward.id.serial > newest);
@@ -235,9 +244,11 @@ void Leadership::on(const NodeName& from, const Forward& forward) {
 Status Leadership::hand_over(const NodeName& successor) {
   const auto rank = [](const Follower& one) { return std::pair(!one.ailing, one.synced); };
   const NodeName* best = nullptr;
-  for (const auto& [name, follower] : followers_) {
+  for (const auto& [name, follower] : voting_followers()) {
     if (!follower.close || !group_.decides(name, membership())) continue;
-    if ((follower.ailing && disk_well_) || (!successor.empty() && name != successor)) continue;
+    if ((follower.ailing && disk_well_ && !group_.is_log_node()) ||
+        (!successor.empty() && name != successor))
+      continue;
     if (best == nullptr || rank(follower) > rank(followers_.at(*best))) best = &name;
   }
   if (best == nullptr) return refused("no fit peer to hand the leadership to");
@@ -288,7 +299,7 @@ void Leadership::append_pending(Clocks clocks) {
              std::move(forward.payload));
       if (followers_.contains(proposer)) {
         followers_[proposer].awaited = log_.last().position;
-        partner_ = proposer;
+        if (group_.is_voter(proposer)) partner_ = proposer;
       }
       if (!forward.routine) make_all_due();
     }
@@ -315,7 +326,37 @@ bool Leadership::gathers(size_t bytes) const {
   return bytes < std::min(kGatheredBytesMax, tuning_.append_bytes_max);
 }
 
+// The log node counts only while all four are well. So it never makes the group wait for longer
+// than it takes to vote a node out.
 std::optional<Membership> Leadership::wanted_step() const {
+  if (group_.is_log_node()) return std::nullopt;
+  const Stage stage = membership().stage;
+  if (membership().is_wide() && should_narrow()) {
+    return Membership{stage == Stage::wide ? Stage::all : Stage::wide};
+  }
+  if (stage == Stage::wide) return Membership{Stage::wide_sealed};
+  if (stage == Stage::wide_sealed) return std::nullopt;
+  if (stage == Stage::all && may_widen() && !should_narrow()) return Membership{Stage::wide};
+  return wanted_step_among_voters();
+}
+
+bool Leadership::may_widen() const {
+  return !stopping_ && std::ranges::all_of(followers_, [](const auto& named) {
+    return named.second.close && named.second.reachable();
+  });
+}
+
+bool Leadership::should_narrow() const {
+  return group_.log_node.empty() || !may_widen_ ||
+         std::ranges::any_of(followers_, [this](const auto& named) {
+           const Follower& one = named.second;
+           return !one.may_widen || one.stopping ||
+                  std::max(one.silent_ticks, one.stalled_ticks) * tuning_.tick >=
+                      tuning_.vote_out_after;
+         });
+}
+
+std::optional<Membership> Leadership::wanted_step_among_voters() const {
   const std::vector<NodeName> peers = group_.other_voters();
   const Stage stage = membership().stage;
   for (size_t i = 0; i < peers.size(); ++i) {
@@ -347,12 +388,12 @@ void Leadership::advance_commit() {
     if (group_.decides(name, membership())) synced.push_back(follower.synced);
   }
   std::ranges::sort(synced, std::greater());
-  const Position held = synced.at(group_.quorum() - 1);
+  const Position held = synced.at(group_.quorum(membership()) - 1);
   // An earlier term's entry can still be overwritten, however many nodes hold it.
   if (held > log_.committed() && log_.point(held).term == opening_.term) log_.commit(held);
   if (log_.committed() < log_.last().position) return;
   if (followers_.contains(partner_) && followers_[partner_].synced >= log_.committed()) return;
-  for (const auto& [name, follower] : followers_) {
+  for (const auto& [name, follower] : voting_followers()) {
     if (follower.synced >= log_.committed()) partner_ = name;
   }
 }
@@ -382,7 +423,8 @@ void Leadership::make_all_due() {
 
 std::optional<Duration> Leadership::hedges_at() const {
   const auto held_back = [this](const auto& one) { return holds_back(one.first, one.second); };
-  if (log_.committed() == log_.last().position || std::ranges::none_of(followers_, held_back)) {
+  if (log_.committed() == log_.last().position ||
+      std::ranges::none_of(voting_followers(), held_back)) {
     return std::nullopt;
   }
   return round_.began + kHedgeAfter;
@@ -434,12 +476,12 @@ bool Leadership::has_quorum() const {
   const size_t heard = std::ranges::count_if(followers_, [&](const auto& named) {
     return group_.decides(named.first, membership()) && named.second.reachable();
   });
-  return 1 + heard >= group_.quorum() && stuck_ticks_ < kStuckTicksMax;
+  return 1 + heard >= group_.quorum(membership()) && stuck_ticks_ < kStuckTicksMax;
 }
 
 bool Leadership::is_in_the_way() const {
-  return !followers_.empty() && membership().stage == Stage::all &&
-         std::ranges::all_of(followers_, [](const auto& named) {
+  return !followers_.empty() && !membership().has_one_out() &&
+         std::ranges::all_of(voting_followers(), [](const auto& named) {
            return named.second.fit && named.second.stalled_ticks >= kStalledTicksMax;
          });
 }
@@ -448,7 +490,7 @@ bool Leadership::confirmed_since(Duration time) const {
   const size_t loyal = std::ranges::count_if(followers_, [&](const auto& named) {
     return group_.decides(named.first, membership()) && named.second.loyal_after >= time;
   });
-  return 1 + loyal >= group_.quorum() && !hand_over_;
+  return 1 + loyal >= group_.quorum(membership()) && !hand_over_;
 }
 
 ProposalId Leadership::taken_from(const NodeName& name) const {
@@ -459,8 +501,10 @@ ProposalId Leadership::taken_from(const NodeName& name) const {
 std::vector<VoterHealth> Leadership::voters() const {
   const Follower own{.synced = log_.synced(), .fit = disk_well_};
   std::vector<VoterHealth> health;
-  health.reserve(group_.voters.size());
-  for (const NodeName& name : group_.voters) {
+  std::vector<NodeName> names = group_.voters;
+  if (!group_.log_node.empty()) names.push_back(group_.log_node);
+  health.reserve(names.size());
+  for (const NodeName& name : names) {
     const Follower& voter = name == group_.self ? own : followers_.at(name);
     health.push_back({.name = name,
                       .reachable = voter.reachable(),

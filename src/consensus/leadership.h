@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <set>
 
 #include "base/status.h"
@@ -30,6 +31,7 @@ struct Condition {
   bool ailing = false;
   bool ill_served = false;
   bool stopping = false;
+  bool may_widen = false;
 };
 
 // One term as leader: takes proposals, appends, replicates, commits and steps the membership.
@@ -39,6 +41,7 @@ class Leadership {
     Term term;
     uint64_t epoch = 0;
     Membership membership;
+    bool may_widen = false;                  // as in the Condition
     std::vector<std::string> announcements;  // see Herald
   };
 
@@ -101,6 +104,7 @@ class Leadership {
     bool ill_served = false;
     bool hears_orphan = false;
     bool stopping = false;
+    bool may_widen = true;   // until it says otherwise
     bool caught_up = false;  // enough to vote
     bool close = false;      // enough to take over
     Position synced_at_tick;
@@ -133,7 +137,15 @@ class Leadership {
   bool should_vote_out(const Follower& peer, const Follower& other) const;
   bool has_answered_since_stop(const Follower& follower) const;
   Membership membership() const { return log_.last().membership; }
+  // Those of `followers_` that could lead.
+  auto voting_followers() const {
+    return std::views::filter(followers_,
+                              [this](const auto& named) { return group_.is_voter(named.first); });
+  }
   std::optional<Membership> wanted_step() const;
+  std::optional<Membership> wanted_step_among_voters() const;
+  bool may_widen() const;
+  bool should_narrow() const;
   bool gathers(size_t bytes) const;
   bool awaits_company(Duration now);
   void append_pending(Clocks clocks);
@@ -160,6 +172,7 @@ class Leadership {
   int stuck_ticks_ = 0;                      // with no commit, and too few fit voters for one
   int choked_ticks_ = 0;
   bool stopping_ = false;
+  bool may_widen_ = false;
   bool lets_voters_stop_ = false;          // as the last heartbeats said
   std::optional<Duration> stop_heard_at_;  // while any voter is about to stop
   std::map<NodeName, Follower> followers_;

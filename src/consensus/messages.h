@@ -79,6 +79,7 @@ struct Ack {
   bool ill_served = false;            // its proposals get nowhere, though heartbeats pass
   bool hears_orphan = false;          // it talks with the third voter, which hears no leader
   bool stopping = false;              // see ReplicatedLog::prepare_to_stop
+  bool may_widen = false;             // it knows the log node, and lets it count
 };
 
 struct Forward {

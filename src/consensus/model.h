@@ -72,10 +72,11 @@ struct LogStatus {
   Position floor;                     // what the gate must reach, once it has heard them
   bool catching_up = false;           // Application::catch_up is running
   bool saves = false;  // as far as this node can tell, a proposal made here would succeed
-  std::vector<VoterHealth> voters;  // this node too; empty while no leader is known
+  std::vector<VoterHealth> voters;  // and the log node; empty while no leader is known
   std::vector<Alarm> alarms;
-  // By this node's own log: the nodes whose votes and disks count.
+  // By this node's own log: the voters that count, and whether the log node does too.
   std::vector<NodeName> deciders;
+  bool is_wide = false;
 
   bool is_in_step() const {
     return (role == LogRole::leader || role == LogRole::follower) && !leader.empty();

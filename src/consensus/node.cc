@@ -18,11 +18,11 @@ constexpr int kRepairDelayTicks = 40;
 // In this time a peer that runs has answered a probe.
 constexpr int kWaryTicks = 20;
 
-raft::Group group_of(const NodeName& self, std::vector<NodeName> voters) {
-  WEIR_CHECK(voters.size() == 1 || voters.size() == 3);
-  WEIR_CHECK(std::ranges::count(voters, self) == 1);
+raft::Group group_of(const NodeName& self, std::vector<NodeName> voters, const NodeName& log_node) {
+  WEIR_CHECK(voters.size() == 3 || (voters.size() == 1 && log_node.empty()));
+  WEIR_CHECK(std::ranges::count(voters, self) == (self == log_node ? 0 : 1));
   std::ranges::sort(voters);
-  return {self, std::move(voters)};
+  return {self, std::move(voters), log_node};
 }
 
 uint64_t first_epoch_of(const raft::Stored& stored) {
@@ -49,7 +49,7 @@ ReplicatedLog::Node::Node(Environment environment, Options options, Application&
     : environment_(environment),
       options_(std::move(options)),
       application_(application),
-      group_(group_of(environment.transport.self(), options_.voters)),
+      group_(group_of(environment.transport.self(), options_.voters, options_.log_node)),
       replaced_at_(group_.voters.size()),
       data_channel_(options_.channel + "-data"),
       lane_("log " + options_.channel),
@@ -79,7 +79,7 @@ void ReplicatedLog::Node::open(bool cut_at_damage) {
   // A read may fail for a while, and on several nodes at once, with no byte harmed. So this node
   // gives its log up only while it would be the one node with an old disk.
   const bool gives_up = has_peers() && unreadable_.opens >= kUnreadableOpensMax &&
-                        unreadable_.whole_peers.size() == 2;
+                        unreadable_.whole_peers.size() >= 2;
   raft::Point floor;
   if (const auto [mark, log_time] = application_.durable_end(); !has_peers()) {
     floor = {.position = mark.position, .hash = mark.hash, .log_time = log_time};
@@ -126,6 +126,7 @@ void ReplicatedLog::Node::on_opened(bool cut_at_damage,
     knows_replacements_ = core_->log().last().position > Position{};
   wary_until_ = environment_.runtime.now() + kWaryTicks * options_.tick;
   core_->set_wary(is_wary());
+  core_->set_condition({.may_widen = may_widen()});
   wake();
 }
 
@@ -242,8 +243,11 @@ void ReplicatedLog::Node::note_replaced(const NodeName& voter, Position position
 bool ReplicatedLog::Node::is_from_known_machines(const NodeName& from,
                                                  const raft::Message& message) const {
   const std::vector<Position>& theirs = message.replaced_at;
-  if (!group_.is_voter(from)) return false;
-  if (theirs[group_.index_of(from)] < replaced_at_[group_.index_of(from)]) return false;
+  if (!group_.is_member(from)) return false;
+  if (group_.is_voter(from) &&
+      theirs[group_.index_of(from)] < replaced_at_[group_.index_of(from)]) {
+    return false;
+  }
   return !std::holds_alternative<raft::ProbeReply>(message.body) ||
          std::ranges::equal(theirs, replaced_at_, std::less_equal());
 }

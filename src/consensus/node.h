@@ -91,6 +91,7 @@ class ReplicatedLog::Node {
   // health.cc
   void watch_progress();
   bool is_ill_served();
+  bool may_widen() const;
   bool keeps_up() const;
   bool gets_no_entries() const;
   bool saves_proposals() const;

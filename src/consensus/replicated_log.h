@@ -22,6 +22,10 @@ class ReplicatedLog {
     // One name or three, the same on every node and with this node among them. A dead voter is
     // replaced by an empty node of its name.
     std::vector<NodeName> voters;
+    // With three voters: a fourth node, the same on each, that keeps only the log. While all four
+    // are well an entry needs three disks, and any three nodes pass their gates. Its application
+    // keeps no state, and trims only what two voters have in theirs.
+    NodeName log_node;
     std::string channel = "log";  // this, and this with "-data" added
     // The heartbeat. An election starts after 8 or 9 silent ticks.
     Duration tick = 50ms;

@@ -10,11 +10,14 @@ struct Coverage {
   uint64_t catch_ups = 0;
   uint64_t overrides = 0;
   uint64_t entries = 0;
+  uint64_t led_by_log_node = 0;
 };
 
 class Storm {
  public:
-  Storm(uint64_t seed, bool routine, Coverage& coverage) : cluster_(seed), coverage_(coverage) {
+  Storm(uint64_t seed, bool routine, bool has_log_node, Coverage& coverage)
+      : cluster_(seed), coverage_(coverage) {
+    if (has_log_node) cluster_.add_log_node();
     cluster_.entries_are_routine = routine;
     cluster_.options.vote_out_after = dice_.chance(0.7) ? 1200ms : 60s;
     cluster_.options.cache_bytes_max = dice_.chance(0.5) ? 300 : 1 << 20;
@@ -251,6 +254,7 @@ class Storm {
 
   void observe() {
     for (Member& member : cluster_.members) {
+      if (member.log && member.log->status().leader == "d") ++coverage_.led_by_log_node;
       ASSERT_FALSE(member.is(LogRole::stopped)) << member.log->status().alarms.at(0).message;
     }
     for (const Member& member : cluster_.members) {
@@ -277,15 +281,15 @@ class Storm {
   bool may_announce_loss_ = false;
 };
 
-TEST(Simulation, OneHistorySurvivesEveryFaultAndTheGroupRecovers) {
+void run_storms(bool has_log_node) {
   const auto [first, count] = seeds_to_run(200);
   Coverage coverage;
-  for (uint64_t seed = first; seed < first + count && !HasFailure(); ++seed) {
+  for (uint64_t seed = first; seed < first + count && !::testing::Test::HasFailure(); ++seed) {
     for (const bool routine : {false, true}) {
       SCOPED_TRACE(fmt::format("seed {}{}", seed, routine ? ", routine entries" : ""));
-      Storm storm(seed, routine, coverage);
+      Storm storm(seed, routine, has_log_node, coverage);
       storm.rage();
-      if (!HasFailure()) storm.heal();
+      if (!::testing::Test::HasFailure()) storm.heal();
     }
   }
   fmt::print("{} entries, {} lost disks, {} of them beside a dead node, {} snapshots fetched\n",
@@ -294,7 +298,12 @@ TEST(Simulation, OneHistorySurvivesEveryFaultAndTheGroupRecovers) {
   EXPECT_GT(coverage.boots_as_a_pair, 0);
   EXPECT_GT(coverage.catch_ups, 0);
   EXPECT_GT(coverage.overrides, 0);
+  EXPECT_EQ(coverage.led_by_log_node > 0, has_log_node);
 }
+
+TEST(Simulation, OneHistorySurvivesEveryFaultAndTheGroupRecovers) { run_storms(false); }
+
+TEST(Simulation, SoDoesThatOfAGroupWithALogNode) { run_storms(true); }
 
 }  // namespace
 }  // namespace weir::testing

@@ -6,6 +6,7 @@
 
 #include <deque>
 
+#include "base/formats.h"
 #include "base/wire.h"
 #include "consensus/replicated_log.h"
 #include "fake/machine.h"
@@ -96,7 +97,7 @@ class Member final : public ReplicatedLog::Application {
                 Callback<Result<LogMark>> done) override;
   bool is_routine(std::string_view payload) const override;
   std::set<std::string> notices() const override { return own_notices; }
-  std::vector<std::string> announce(const Tidings& tidings, Duration log_time) override;
+  Announcement announce(const Tidings& tidings, Duration log_time) override;
 
   fake::Machine machine;
   std::unique_ptr<ReplicatedLog> log;
@@ -128,6 +129,11 @@ class Cluster {
     }
   }
 
+  void add_log_node() {
+    raise_formats_in_force(kFormatsOf050);
+    options.log_node = "d";
+    members.emplace_back(*this, options.log_node);
+  }
   void start() {
     for (Member& member : members) {
       if (!member.log) member.start();
@@ -212,14 +218,14 @@ inline void Member::apply(const CommittedEntry& entry) {
   }
 }
 
-inline std::vector<std::string> Member::announce(const Tidings& tidings, Duration /*log_time*/) {
+inline Announcement Member::announce(const Tidings& tidings, Duration /*log_time*/) {
   std::vector<std::string> payloads;
   payloads.reserve(tidings.notices.size() + 1);
   for (const std::string& notice : tidings.notices) {
     payloads.push_back(fmt::format("notice {} {}", machine.random(), notice));
   }
   if (tidings.after_loss) payloads.push_back(fmt::format("loss {}", machine.random()));
-  return payloads;
+  return {payloads};
 }
 
 inline bool Member::is_routine(std::string_view /*payload*/) const {

@@ -9,6 +9,7 @@
 #include "base/settings.h"
 #include "base/wall_clock.h"
 #include "demo/children.h"
+#include "demo/devices.h"
 #include "demo/display.h"
 #include "demo/driver.h"
 #include "demo/stop_signal.h"
@@ -48,6 +49,7 @@ class Demo {
                  .write("cluster.json", boost::json::serialize(layout_.to_json()) + "\n"));
     say(welcome_text(layout_, options_.folder));
     if (options_.rate > 0) start_load();
+    if (options_.devices) WEIR_TRY(start_devices());
 
     const std::jthread display([this](const std::stop_token& stop) { show(stop); });
     while (!stop_.wait(20ms)) {
@@ -136,6 +138,17 @@ class Demo {
     }
   }
 
+  Status start_devices() {
+    const DemoSubstation& plant = layout_.substations.front();
+    const std::string folder = fmt::format("{}/{}/collector", options_.folder, plant.name);
+    WEIR_ASSIGN(const auto command, devices_.start(folder, plant, layout_.token));
+    WEIR_TRY(children_.start(command, folder + "/weir.log").status());
+    say("  A breaker trips twice a minute. To see that arrive:\n"
+        "    weir sql \"SELECT time, value FROM samples WHERE measurement = 'breaker' AND field = "
+        "'value'\"\n\n");
+    return ok();
+  }
+
   void stop_load() {
     for (const auto& driver : drivers_) driver->request_stop();
   }
@@ -164,6 +177,7 @@ class Demo {
   DemoLayout layout_;
   StopSignal& stop_;
   HttpClient client_{{.token = layout_.token}};
+  DemoDevices devices_;
   Children children_;
   std::vector<std::unique_ptr<Driver>> drivers_;
   std::atomic<bool> disk_full_ = false;

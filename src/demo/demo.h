@@ -14,6 +14,7 @@ struct DemoOptions {
   double rate = 0;  // samples a second at each substation
   double drop = 0;  // the share of files or datagrams that each relay loses
   std::vector<std::string> overrides;
+  bool devices = false;  // see DemoDevices
 };
 
 // Returns after SIGINT or SIGTERM, once all that it started has ended.

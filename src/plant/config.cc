@@ -2,6 +2,7 @@
 
 #include "base/name.h"
 #include "link/paths/path_options.h"
+#include "net/company_certificate.h"
 #include "store/common/retention_setting.h"
 
 namespace weir {
@@ -19,8 +20,37 @@ const Setting<uint64_t> kSeriesMax{
     "New series are refused while this many have samples at the plant."};
 const Setting<uint64_t> kNamesMb{"plant.names_mb", "256",
                                  "The MiB that all series' names may take, in each node's memory."};
+const Setting<std::string> kLogNode{
+    "plant.log_node", "", "The one of four peers that keeps only the log; the same on each node."};
+const Setting<double> kWanMbit{
+    "plant.wan_mbit", "0",
+    "This plant's part of a WAN behind its diode, which old samples must fit too; 0 is no limit."};
 
 constexpr uint64_t kNamesMbLimit = 2048;
+
+uint32_t certificate_end_day(const NodeConfig& node) {
+  if (!node.clients.tls) return 0;
+  int64_t end_ns = chain_end_ns(node.clients.tls);
+  if (node.peer_port.tls) end_ns = std::min(end_ns, authorities_end_ns(node.peer_port.tls));
+  return static_cast<uint32_t>(std::max<int64_t>(Duration(end_ns) / 24h, 1));
+}
+
+Status read_members(const Settings& settings, const NodeConfig& node, ReplicatedLog::Options& log,
+                    std::map<NodeName, std::string>& peer_urls) {
+  log.log_node = settings.get(kLogNode);
+  for (const Peer& peer : node.peers) {
+    if (peer.name == log.log_node) continue;
+    log.voters.push_back(peer.name);
+    peer_urls[peer.name] = peer.url;
+  }
+  if (!log.log_node.empty() && (node.peers.size() != 4 || log.voters.size() != 3)) {
+    return invalid("{} must name one of four `peers`", settings.where(kLogNode.key()));
+  }
+  if (log.voters.size() != 1 && log.voters.size() != 3) {
+    return invalid("a plant has three nodes (or one), but `peers` lists {}", node.peers.size());
+  }
+  return ok();
+}
 
 }  // namespace
 
@@ -29,6 +59,15 @@ Result<Duration> read_plant_retention(const Settings& settings, const Budget& bu
   WEIR_TRY(at(settings.where(kRetention.key()), keep.status()));
   // The link keeps that much in any case, so a shorter budget too must wait to be confirmed.
   return *keep > 0s ? std::max(*keep, budget.outage) : *keep;
+}
+
+Result<std::optional<LogNode::Options>> read_log_node_options(const Settings& settings,
+                                                              const NodeConfig& node) {
+  if (settings.get(kLogNode) != node.name) return std::nullopt;
+  LogNode::Options options{.folder = node.data_folder,
+                           .certificate_end_day = certificate_end_day(node)};
+  WEIR_TRY(read_members(settings, node, options.log, options.peer_urls));
+  return options;
 }
 
 Result<PlantOptions> read_plant_options(const Settings& settings, const NodeConfig& node) {
@@ -44,13 +83,12 @@ Result<PlantOptions> read_plant_options(const Settings& settings, const NodeConf
     return invalid("{} must be from 1 to {}", settings.where(kNamesMb.key()), kNamesMbLimit);
   }
   options.name_bytes_max = settings.get(kNamesMb) << 20;
-  if (node.peers.size() != 1 && node.peers.size() != 3) {
-    return invalid("a plant has three nodes (or one), but `peers` lists {}", node.peers.size());
+  options.certificate_end_day = certificate_end_day(node);
+  options.wan_mbit = settings.get(kWanMbit);
+  if (!(options.wan_mbit == 0 || (options.wan_mbit >= 0.01 && options.wan_mbit <= 1e6))) {
+    return invalid("{} must be 0, or from 0.01 to 1000000", settings.where(kWanMbit.key()));
   }
-  for (const Peer& peer : node.peers) {
-    options.replica.log.voters.push_back(peer.name);
-    options.peer_urls[peer.name] = peer.url;
-  }
+  WEIR_TRY(read_members(settings, node, options.replica.log, options.peer_urls));
   options.replaced_file = node.revoked_file + "-machines";
   WEIR_ASSIGN(const auto paths, read_paths(settings, posix_file_system(), node.name));
   options.sender = paths.front();

@@ -93,7 +93,7 @@ void Lead::yield_if_evicted() {
   if (peers.empty()) kept_most_at_ = now;
   const bool link_needs_them = replica_.store().floor().position > sender_.stats().sending_after;
   if (replica_.log().role() != LogRole::leader || now < yield_at_ ||
-      (!link_needs_them && now - kept_most_at_ < kYieldPatience)) {
+      (!link_needs_them && !replica_.spares_log() && now - kept_most_at_ < kYieldPatience)) {
     return;
   }
   for (const NodeName& peer : peers) {

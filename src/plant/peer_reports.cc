@@ -10,12 +10,19 @@ constexpr std::string_view kChannel = "plant";
 }  // namespace
 
 PeerReports::PeerReports(Environment environment, std::vector<NodeName> peers,
-                         std::function<bool(const NodeName&, const NodeReport&)> heard)
-    : environment_(environment), peers_(std::move(peers)), started_at_(environment.runtime.now()) {
+                         std::function<bool(const NodeName&, const NodeReport&)> heard,
+                         NodeName log_node)
+    : environment_(environment),
+      peers_(std::move(peers)),
+      log_node_(std::move(log_node)),
+      started_at_(environment.runtime.now()) {
   for (const NodeName& peer : peers_) heard_[peer].at = started_at_;
   const auto receive = [this, heard = std::move(heard)](const NodeName& from,
                                                         const std::string& message) {
     Result<NodeReport> report = tagged::decode<NodeReport>(message);
+    if (report.ok() && from == log_node_ && heard(from, *report)) {
+      log_node_heard_ = {.at = environment_.runtime.now(), .report = *report};
+    }
     if (!report.ok() || !heard_.contains(from) || !heard(from, *report)) return;
     Heard& peer = heard_[from];
     if (report->reads || fresh(from) == nullptr) peer.read_at = environment_.runtime.now();
@@ -54,6 +61,12 @@ void PeerReports::broadcast(NodeReport own) {
   }
   const std::string message = tagged::encode(own);
   for (const NodeName& peer : peers_) environment_.transport.send(peer, kChannel, message);
+  if (!log_node_.empty()) environment_.transport.send(log_node_, kChannel, message);
+}
+
+const NodeReport* PeerReports::of_log_node() const {
+  const bool is_fresh = environment_.runtime.now() - log_node_heard_.at <= kFreshFor;
+  return is_fresh && log_node_heard_.report ? &*log_node_heard_.report : nullptr;
 }
 
 const NodeReport* PeerReports::last(const NodeName& peer) const {

@@ -55,6 +55,9 @@ struct NodeReport {
   bool would_relieve = false;
   std::vector<std::string> revoked;  // hashes that its machine has noted, and its registers lack
   bool knows_revocations = false;
+  uint64_t link_bytes_per_s = 0;     // that a leader finds its link to carry; 0 while it is stalled
+  uint32_t certificate_end_day = 0;  // these two are as in PlantNodeFacts
+  uint64_t refused_logins = 0;
 };
 
 class PeerReports {
@@ -63,11 +66,15 @@ class PeerReports {
 
   static constexpr Duration kInterval = 500ms;
 
-  // `heard` runs for each report that arrives, and says whether it counts.
+  // `heard` runs for each report that arrives, and says whether it counts. A `log_node` gets and
+  // sends reports too, but is none of the peers.
   PeerReports(Environment environment, std::vector<NodeName> peers,
-              std::function<bool(const NodeName&, const NodeReport&)> heard);
+              std::function<bool(const NodeName&, const NodeReport&)> heard,
+              NodeName log_node = {});
 
   const std::vector<NodeName>& peers() const { return peers_; }
+  // Null if there is none, or it has been silent for 3 s.
+  const NodeReport* of_log_node() const;
   void broadcast(NodeReport own);
   // After a restore, only the machines' own files have the later revocations. So each report
   // carries what `own` gives, and `learn` gets what a peer's carries.
@@ -114,6 +121,8 @@ class PeerReports {
 
   Environment environment_;
   std::vector<NodeName> peers_;
+  NodeName log_node_;
+  Heard log_node_heard_;
   Duration started_at_;
   uint64_t run_ = environment_.runtime.random();
   std::map<NodeName, Heard> heard_;

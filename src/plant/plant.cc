@@ -57,14 +57,21 @@ void Plant::start(RegisterListener listener) {
   register_listener_ = std::move(listener);
   clock_->set_members(members_of(environment_.transport.self(), *replica_));
   clock_->start();
-  replica_->start({.role_changed = [this](LogRole role) { role_changed(role); },
-                   .write_came = [this] { lead_.write_came(); },
-                   .write_saved = [this](uint64_t bytes) { disk_room_.note_saved(bytes); },
-                   .tick_closed = [this](const ClosedTick& tick) { disk_room_.note_tick(tick); },
-                   .register_changed = std::bind_front(&Plant::register_changed, this),
-                   .notices = std::bind_front(&Interims::notices, &interims_),
-                   .announce = std::bind_front(&Interims::announce, &interims_),
-                   .entry_wall_ns = std::bind_front(&Interims::entry_wall_ns, &interims_)});
+  replica_->start(
+      {.role_changed = [this](LogRole role) { role_changed(role); },
+       .write_came = [this] { lead_.write_came(); },
+       .write_saved = [this](uint64_t bytes) { disk_room_.note_saved(bytes); },
+       .tick_closed =
+           [this](const ClosedTick& tick) {
+             disk_room_.note_tick(tick);
+             collectors_.note_tick(tick);
+           },
+       .span_appended =
+           [this](const Span& span) { bulk_pace_.note_span(span.header(), span.size_bytes()); },
+       .register_changed = std::bind_front(&Plant::register_changed, this),
+       .notices = std::bind_front(&Interims::notices, &interims_),
+       .announce = std::bind_front(&Interims::announce, &interims_),
+       .entry_wall_ns = std::bind_front(&Interims::entry_wall_ns, &interims_)});
   sender_.start();
   keep_house();
 }
@@ -105,6 +112,46 @@ void Plant::write(SharedBytes entry, Callback<Status> done, Asker asker) {
                             return done(at("nothing was saved, since a line has no time", vouched));
                           save(std::move(entry), std::move(done), std::move(asker));
                         });
+}
+
+void Plant::write_bulk(SharedBytes entry, uint64_t rows, Duration patience, Callback<Status> done,
+                       Asker asker) {
+  asker.asked_at = asker.asked_at.value_or(environment_.runtime.now());
+  const Duration deadline = *asker.asked_at + patience;
+  bulk_pace_.admit(
+      rows, deadline,
+      [this, entry = std::move(entry), done = std::move(done),
+       asker = std::move(asker)](Result<BulkPace::Finish> turn) mutable {
+        if (!turn.ok()) return done(turn.status());
+        Callback<Status> finish = [this, turn = *std::move(turn),
+                                   done = std::move(done)](const Status& saved) mutable {
+          const bool is_in_log = saved.ok() && !interims_.takes_writes();
+          turn(is_in_log ? replica_->log().status().applied : Position());
+          done(saved);
+        };
+        write(std::move(entry), std::move(finish), std::move(asker));
+      });
+}
+
+// A stalled link shows the office no live data anyway, and must not make a collector overflow.
+uint64_t Plant::found_link_bytes_per_s() const {
+  if (lead_.state() == Lead::State::sending) {
+    const SenderStats link = sender_.stats();
+    return link.stalled ? 0 : link.budget.link_bytes_per_s;
+  }
+  const NodeName leader = replica_->log().status().leader;
+  const NodeReport* report = replica_->reports().fresh(leader);
+  return report != nullptr ? report->link_bytes_per_s : 0;
+}
+
+void Plant::set_bulk_rate() {
+  const Store& store = replica_->store();
+  const Duration kept = std::max<Duration>(store.sealed().log_time - store.floor().log_time, 1h);
+  bulk_pace_.set_rate(BulkPace::rate_for(
+      options_.sender.budget,
+      {.link = static_cast<double>(found_link_bytes_per_s()),
+       .wan = options_.wan_mbit * 1e6 / 8,
+       .usual = static_cast<double>(store.stats().file_bytes) / to_seconds(kept)}));
 }
 
 void Plant::save(SharedBytes entry, Callback<Status> done, Asker asker) {
@@ -171,7 +218,9 @@ void Plant::read(Callback<Result<SnapshotPtr>> done) {
 }
 
 void Plant::read_whole(Callback<Result<SnapshotPtr>> done, Lost lost) {
-  if (const Status whole = dropped().check_keeps_most(); !whole.ok()) return done(whole);
+  // While only the leader answers, no other node can take the query over.
+  const Status whole = dropped().check_keeps_most();
+  if (!whole.ok() && !replica_->spares_log()) return done(whole);
   read([this, lost, done = std::move(done)](const Result<SnapshotPtr>& own) mutable {
     done(own.ok() ? dropped().guard(*own, lost) : own);
   });
@@ -268,6 +317,8 @@ void Plant::register_changed(const std::string& name, const std::string& value) 
     register_saver_.note_change();
   } else if (name.starts_with(kInterimPrefix) || name.starts_with(kMovedPrefix)) {
     if (interims_.register_changed(name, value)) register_saver_.note_change();
+  } else if (name == kCollectorsRegister) {
+    collectors_.hear(value);
   } else if (name == kRetiredRegister) {
     retired_.hear(value);
   } else if (name == kHeldUpRegister) {
@@ -288,10 +339,14 @@ void Plant::register_changed(const std::string& name, const std::string& value) 
 void Plant::send_report() {
   NodeReport report = own_report();
   report.formats = format_levels();
+  if (role() == LogRole::leader) report.link_bytes_per_s = found_link_bytes_per_s();
   report.writer_needs = writer_needs_.own();
   stall_relief_.fill_in(report);
   for (const NodeName& peer : replica_->reports().peers()) {
     report.log_stamps[peer] = replica_->log().stamp_for(peer);
+  }
+  if (const NodeName& log_node = options_.replica.log.log_node; !log_node.empty()) {
+    report.log_stamps[log_node] = replica_->log().stamp_for(log_node);
   }
   replica_->reports().broadcast(std::move(report));
 }
@@ -324,6 +379,8 @@ void Plant::keep_house() {
   lead_.yield_if_evicted();
   stall_relief_.tick();
   writer_needs_.tick();
+  collectors_.tick();
+  set_bulk_rate();
   send_report();
   environment_.runtime.after(PeerReports::kInterval, lifetime_.guard([this] { keep_house(); }));
 }

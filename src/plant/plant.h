@@ -13,12 +13,14 @@
 #include "link/paths/senders.h"
 #include "plant/api/ticket.h"
 #include "plant/api/write_request.h"
+#include "plant/collector_watch.h"
 #include "plant/lead.h"
 #include "plant/members.h"
 #include "plant/peer_commands.h"
 #include "plant/replica/register_saver.h"
 #include "plant/replica/replica.h"
 #include "plant/retired_series.h"
+#include "plant/room/bulk_pace.h"
 #include "plant/room/disk_room.h"
 #include "plant/room/evictor.h"
 #include "plant/room/writer_needs.h"
@@ -42,6 +44,8 @@ struct PlantOptions {
   std::vector<SenderOptions> twins;  // of further diodes, none with a shorter tick
   uint64_t series_max = 1'000'000;
   uint64_t name_bytes_max = kNameBytesMaxByDefault;
+  uint32_t certificate_end_day = 0;                  // as in PlantNodeFacts
+  double wan_mbit = 0;                               // behind the diode; 0 if it is no limit
   uint64_t headroom_bytes_max = uint64_t{16} << 20;  // a day of ticks and notes (headroom.h)
   std::map<NodeName, std::string> peer_urls;         // of each node, this one too, by its config
   std::string replaced_file;  // see KnownReplacements; by default, in the data folder
@@ -78,6 +82,10 @@ class Plant final : private SenderHost {
 
   // As Replica::submit. Samples are refused, as `unavailable`, while disks are full.
   void write(SharedBytes entry, Callback<Status> done, Asker asker = {});
+  // The same for a ParsedWrite that `is_bulk`. It first waits for room on the link, for `patience`
+  // at most.
+  void write_bulk(SharedBytes entry, uint64_t rows, Duration patience, Callback<Status> done,
+                  Asker asker = {});
   // Ask before writing a ParsedWrite that `is_back_fill`. `unavailable` while disks are short.
   Status admit_back_fill(uint64_t entry_bytes);
   // Ask before writing a token's samples. `unavailable` if lighter writers need the room.
@@ -134,6 +142,8 @@ class Plant final : private SenderHost {
   void role_changed(LogRole role);
   void register_changed(const std::string& name, const std::string& value);
   void send_report();
+  void set_bulk_rate();
+  uint64_t found_link_bytes_per_s() const;
   void renew_tickets();
   void keep_house();
   // The retired series that do not count against `series_max`.
@@ -159,6 +169,7 @@ class Plant final : private SenderHost {
   RetiredSeries retired_;
   DiskRoom disk_room_;
   WriterNeeds writer_needs_;
+  BulkPace bulk_pace_{environment_.runtime};
   Evictor evictor_;
   DiskJudge disk_judge_;
   PlantTime time_;
@@ -167,6 +178,8 @@ class Plant final : private SenderHost {
   std::optional<Duration> back_fill_held_at_;
   std::optional<std::pair<std::string, Duration>> writer_held_;  // the last, and when
   std::vector<Alarm> access_alarms_;
+  uint64_t refused_logins_ = 0;
+  CollectorWatch collectors_{environment_.runtime, *replica_};
   Spellings spellings_;
   WriteCounters counters_;
   TicketIssuer tickets_;

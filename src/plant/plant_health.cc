@@ -101,6 +101,7 @@ std::vector<Alarm> Plant::own_alarms() const {
          "Add disk space, or go on with the back-fill once the outage budget has passed."});
   }
   if (std::optional<Alarm> alarm = time_.alarm()) alarms.push_back(*std::move(alarm));
+  std::ranges::move(collectors_.alarms(), std::back_inserter(alarms));
   std::ranges::copy(access_alarms_, std::back_inserter(alarms));
   return alarms;
 }
@@ -138,7 +139,9 @@ NodeReport Plant::own_report() const {
           .refused_writes = counters_.refused_writes,
           .refused_lines = counters_.refused_lines,
           .evicted_spans = evictor_.evicted_spans(),
-          .alarms = std::move(alarms)};
+          .alarms = std::move(alarms),
+          .certificate_end_day = options_.certificate_end_day,
+          .refused_logins = refused_logins_};
 }
 
 PlantHealth Plant::health() const {
@@ -169,6 +172,12 @@ PlantHealth Plant::health() const {
       health.alarms.push_back({alarm.code, peer + ": " + alarm.message, alarm.action});
     }
   }
+  if (const NodeReport* report = replica_->reports().of_log_node()) {
+    for (const Alarm& alarm : report->alarms) {
+      health.alarms.push_back(
+          {alarm.code, options_.replica.log.log_node + ": " + alarm.message, alarm.action});
+    }
+  }
   return health;
 }
 
@@ -191,6 +200,8 @@ void Plant::report(Metrics& metrics) const {
   count("weir_plant_refused_lines_total", "Lines that were refused.", counters_.refused_lines);
   count("weir_plant_deferred_writes_total", "Write requests that got a 503.",
         counters_.deferred_writes);
+  count("weir_plant_paced_writes_total", "Requests of old samples that waited for the link.",
+        bulk_pace_.waits());
   count("weir_plant_evicted_spans_total", "Spans dropped for space while the link needed them.",
         evictor_.evicted_spans());
   count("weir_plant_copied_spans_total", "Spans taken from a peer, checked, instead of encoded.",

@@ -1,6 +1,7 @@
 #include "plant/possible_loss.h"
 
 #include "base/tagged.h"
+#include "query/time_doubt.h"
 
 namespace weir {
 namespace {
@@ -23,6 +24,13 @@ Act possible_loss(const std::string& cause, Duration log_time) {
           .action = "possible-loss",
           .detail = cause,
           .note = possible_loss_note(cause, log_time)};
+}
+
+Act possible_loss_of_two_disks(int64_t kept_ns, Duration log_time) {
+  return possible_loss(
+      "two nodes came back with empty or old disks, and the rest have nothing after " +
+          format_second(kept_ns),
+      log_time);
 }
 
 std::optional<Alarm> possible_loss_alarm(const Registers& registers, Duration log_time,

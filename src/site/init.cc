@@ -230,11 +230,17 @@ Result<std::string> init_plant(const InitOptions& options, const std::string& so
   }
   if (places.empty()) return invalid("--outbox must be a full path, or a URL");
   WEIR_ASSIGN(SitePlan plan, plan_site(options, "plant"));
-  if (plan.nodes.size() != 1 && plan.nodes.size() != 3) {
-    return invalid("--hosts: a plant has three nodes, or one for a trial");
+  if (plan.nodes.size() != 1 && plan.nodes.size() != 3 && plan.nodes.size() != 4) {
+    return invalid(
+        "--hosts: a plant has three nodes, or one for a trial. A fourth keeps only the log");
   }
   plan.name = source;
   for (NodePlan& node : plan.nodes) {
+    if (plan.nodes.size() == 4) {
+      node.settings["plant.log_node"] = plan.nodes.back().name;
+      node.signs = &node != &plan.nodes.back();
+    }
+    if (!node.signs) continue;
     node.settings["link.outbox"] = places;
     if (!has_gateway) continue;
     node.settings["budget.catch_up"] = "fastest";

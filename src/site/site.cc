@@ -126,7 +126,7 @@ Result<PublicKey> SiteFolder::add_signing_key(const std::string& source, SitePla
   WEIR_ASSIGN(const SigningKey key, SigningKey::load(posix_file_system(), path_ + "/link.key"));
   for (NodePlan& node : plan.nodes) {
     node.settings.emplace("plant.source", source);
-    node.settings.emplace("link.key_file", "link.key");
+    if (node.signs) node.settings.emplace("link.key_file", "link.key");
   }
   return key.public_key();
 }
@@ -159,7 +159,7 @@ Status SiteFolder::write_nodes(SitePlan plan) const {
   for (const NodePlan& node : plan.nodes) {
     if (plan.tls) WEIR_TRY(certify(plan, node));
     for (const auto& [name, contents] : plan.files) {
-      WEIR_TRY(write(node.name + "/" + name, contents));
+      if (node.signs || name != "link.key") WEIR_TRY(write(node.name + "/" + name, contents));
     }
     WEIR_TRY(write(node.name + "/" + kConfigFile, toml_of(settings_of(plan, node))));
   }

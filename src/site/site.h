@@ -31,6 +31,7 @@ struct NodePlan {
   uint16_t peer_port = 0;  // zero for a node that has no peers
   uint16_t pg_port = 0;    // zero for none
   SettingValues settings;  // beyond and over those that follow from the above
+  bool signs = true;       // whether it gets its plant's signing key
 
   std::string address(uint16_t of_port) const;
 };

@@ -8,10 +8,11 @@ from pathlib import Path
 
 
 @contextlib.contextmanager
-def small_volume(folder: Path, size_bytes: int) -> Iterator[Path]:
+def small_volume(folder: Path, size_bytes: int, inodes: int | None = None) -> Iterator[Path]:
     """A tmpfs at `folder`. Skips the test where mounting is not allowed."""
     folder.mkdir()
-    command = ["mount", "-t", "tmpfs", "-o", f"size={size_bytes}", "tmpfs", str(folder)]
+    options = f"size={size_bytes}" + (f",nr_inodes={inodes}" if inodes else "")
+    command = ["mount", "-t", "tmpfs", "-o", options, "tmpfs", str(folder)]
     mounted = subprocess.run(command, capture_output=True, text=True)
     if mounted.returncode != 0:
         raise unittest.SkipTest(f"no volume to fill: {mounted.stderr}")

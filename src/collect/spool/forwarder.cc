@@ -65,6 +65,8 @@ Status Forwarder::write(const std::string& url, const Request& request) {
   if (!ticket_.empty()) {
     call.headers = {{kTicketHeader, ticket_}, {kTicketLifeHeader, format_duration(kTicketLife)}};
   }
+  // Live lines would wait behind a request that the plant keeps waiting.
+  if (request.turn != Turn::live) call.headers["Prefer"] = "wait=0";
   const Result<HttpResponse> response = client_.call(call);
   if (!take_ticket(response) && !ticket_.empty()) late_from_ = ticket_got_at_ + kTicketEndsBy;
   return response.ok() ? status_of(*response) : response.status();

@@ -5,6 +5,13 @@
 namespace weir {
 namespace {
 
+// The first epoch that a restored plant opened says just where it parted. An office has heard of an
+// old one unless it has halted meanwhile, and then finds the place by the landmarks.
+constexpr double kEpochBytes = 34;
+constexpr size_t kEpochsListedMin = 16;
+constexpr double kOldEpochsShare = 0.02;
+constexpr double kRecentEpochsShare = 0.1;
+
 // For each power of two, the ends of spans just before its last two multiples. So any position has
 // one on each side that is no further from it than it is from the head, and successive manifests
 // have most of them in common.
@@ -35,6 +42,21 @@ Manifest describe(const Store& store) {
           .landmarks = landmarks_of(store),
           .sending_after = store.applied().position,
           .kept_after = store.floor()};
+}
+
+Manifest describe(const Store& store, double file_bytes, Duration window) {
+  Manifest manifest = describe(store);
+  std::vector<Epoch>& epochs = manifest.epochs;
+  const auto fitting = [&](double share) {
+    return std::max(kEpochsListedMin, static_cast<size_t>(share * file_bytes / kEpochBytes));
+  };
+  // Age counts from the last election, so that the list changes only with another.
+  const size_t recent = std::ranges::count_if(
+      epochs, [&](const Epoch& one) { return epochs.back().log_time - one.log_time <= window; });
+  const size_t listed = std::clamp(recent, fitting(kOldEpochsShare), fitting(kRecentEpochsShare));
+  epochs.erase(epochs.begin(),
+               epochs.end() - static_cast<ptrdiff_t>(std::min(listed, epochs.size())));
+  return manifest;
 }
 
 Result<Range> range_asked(const Store& store, std::string_view code) {

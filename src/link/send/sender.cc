@@ -158,7 +158,9 @@ void Sender::State::send_owed_file() {
 }
 
 void Sender::State::send(Cargo cargo) {
-  Manifest& manifest = cargo.manifest = describe(store);
+  Manifest& manifest = cargo.manifest =
+      describe(store, plan.budget.link_bytes_per_s() * to_seconds(plan.tick),
+               plan.budget.outages * plan.budget.outage);
   if (const std::optional<Boundary> lost = host.lost_through();
       lost && lost->position > manifest.kept_after.position) {
     manifest.kept_after = *lost;

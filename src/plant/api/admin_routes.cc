@@ -72,6 +72,7 @@ json::object status_json(const Plant& plant) {
           {"waiting_for", json::array(log.waiting_for.begin(), log.waiting_for.end())},
           {"nodes_down", json::array(health.nodes_down.begin(), health.nodes_down.end())},
           {"nodes_not_ready", nodes_not_ready(plant, health.node, log)},
+          {"log_node_counts", log.is_wide},
           {"log_first", log.first.value},
           {"committed", log.committed.value},
           {"applied", store.applied().position.value},

@@ -21,6 +21,9 @@ constexpr size_t kLargeBodyBytes = size_t{4} << 20;
 // A write up to this size waits without a thread. Its memory then counts against no limit but that
 // on connections.
 constexpr size_t kSmallBodyBytes = size_t{4} << 10;
+// A client that gets 503 may pause for ten seconds, and leave the link idle. So a request of old
+// samples waits here for as much of its life of 4 s as still lets it be saved.
+constexpr Duration kBulkPatience = 3s;
 // Two MiB are left for the names' lengths.
 static_assert(kBatchBytesMax + (2 << 20) <= ReplicatedLog::kPayloadBytesMax);
 // The last release of InfluxDB 1 that also takes version 2's writes. Clients compare with this.
@@ -64,6 +67,7 @@ class WriteHandler {
     uint64_t refused_lines = 0;
     std::string refusals;
     bool is_back_fill = false;
+    bool is_bulk = false;
   };
 
   // A write whose request waits without a thread. It is answered once, at the latest as this ends.
@@ -114,13 +118,17 @@ class WriteHandler {
                            const ClientWatch& client) {
     WEIR_TRY(request.check_still_wanted());
     WEIR_ASSIGN(Asker asker, client.asker());
-    return Saving([this, entry = prepared.entry, is_back_fill = prepared.is_back_fill,
+    const Duration patience = request.header("prefer") == "wait=0" ? 0s : kBulkPatience;
+    return Saving([this, entry = prepared.entry, is_back_fill = prepared.is_back_fill, patience,
+                   bulk_rows = prepared.is_bulk ? prepared.row_count : 0,
                    writer = request.principal, asker = std::move(asker)](Callback<Status> reply) {
       check_not_revoked(writer, [=, this, reply = std::move(reply)](Status admitted) mutable {
         if (admitted.ok() && is_back_fill) admitted = plant_.admit_back_fill(entry->size());
         if (admitted.ok() && holds_samples(*entry))
           admitted = plant_.admit_writer(writer, entry->size());
         if (!admitted.ok()) return reply(admitted);
+        if (bulk_rows > 0)
+          return plant_.write_bulk(entry, bulk_rows, patience, std::move(reply), asker);
         plant_.write(entry, std::move(reply), asker);
       });
     });
@@ -188,7 +196,7 @@ class WriteHandler {
     }
     WEIR_TRY(parsed.status());
     return Prepared{encode_entry(parsed->batch), parsed->batch.row_count(), parsed->refused_lines,
-                    std::move(parsed->refusals), parsed->is_back_fill()};
+                    std::move(parsed->refusals), parsed->is_back_fill(),    parsed->is_bulk()};
   }
 
   // Saves some of a request's new names ahead of it, so that its samples fit in one entry. False if

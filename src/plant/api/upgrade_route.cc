@@ -28,6 +28,14 @@ Rollout survey_rollout(const NodeName& self, const Plant& plant) {
       rollout.nodes[peer] = std::nullopt;
     }
   }
+  if (const NodeName& name = plant.options().replica.log.log_node; !name.empty()) {
+    const NodeReport* report = reports.of_log_node();
+    rollout.nodes[name] = std::nullopt;
+    if (report != nullptr) rollout.nodes[name] = {report->version, report->formats};
+    if (report != nullptr && is_in_force(kFormatsOf050) && !log.is_wide) {
+      rollout.not_ready.push_back(name + " cannot help to save writes yet");
+    }
+  }
   return rollout;
 }
 

@@ -164,7 +164,10 @@ class RequestParser {
         parsed_.batch.stamp({.about_ns = options_.now_ns});
       } else {
         parsed_.old_rows += refs_.size();
+        parsed_.bulk_rows += refs_.size();
       }
+    } else if (line_.time_ns < options_.now_ns - kBulkAge.count()) {
+      parsed_.bulk_rows += refs_.size();
     }
     for (size_t i = 0; i < refs_.size(); ++i) {
       const Line::Field& field = line_.fields[i];

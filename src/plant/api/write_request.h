@@ -45,6 +45,9 @@ inline constexpr uint64_t kBatchBytesMax =
 
 inline constexpr Duration kBackFillAge = 1h;
 
+// Samples that are older than this make way for newer ones on the link.
+inline constexpr Duration kBulkAge = 1min;
+
 // Whether a sample that is written at `now_ns` is not of a back-fill's age.
 inline bool is_live(int64_t time_ns, int64_t now_ns) {
   return time_ns >= add_saturating(now_ns, -kBackFillAge.count()) &&
@@ -56,9 +59,11 @@ struct ParsedWrite {
   uint64_t refused_lines = 0;
   std::string refusals;             // line and cause of the first few, as valid UTF-8
   uint64_t old_rows = 0;            // of the batch: those that are not live
+  uint64_t bulk_rows = 0;           // those, and all that are over kBulkAge old
   bool meets_plants_limit = false;  // a line was refused by what this node knows of all series
 
   bool is_back_fill() const { return old_rows > batch.row_count() / 2; }
+  bool is_bulk() const { return bulk_rows > batch.row_count() / 2; }
 };
 
 // Fails only if nothing of the request can be kept, for a reason other than its lines.

@@ -1,6 +1,7 @@
 // Two nodes save writes while the third is missing, and the history gets them later.
 #include <random>
 
+#include "consensus/epoch_id.h"
 #include "plant/possible_loss.h"
 #include "plant/test_substation.h"
 
@@ -248,6 +249,17 @@ TEST_F(Holding, APlantThatIsRestoredUnderOtherNamesHasTheHeldWrites) {
     start(node);
   }
   expect_all_saved();
+}
+
+TEST_F(Holding, WritesThatWereHeldBeforeAStartFollowNoColdElection) {
+  for (const bool restarts : {false, true}) {
+    hold_without_c();
+    save(a(), 1, 2);
+    if (restarts) black_out();
+    start_all_but(nullptr);
+    expect_all_saved();
+    EXPECT_EQ(is_warm_epoch(store_of(c()).epochs().back().id), restarts);
+  }
 }
 
 TEST_F(Holding, TheLossOfBothCopiesIsToldOf) {

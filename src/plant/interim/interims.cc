@@ -20,6 +20,12 @@ constexpr Duration kLastWritesTake = 200ms;
 // Each costs two registers for good.
 constexpr size_t kCopiesMax = 64;
 
+struct Notice {
+  Interim interim;
+  // It may be from a backup, and the plant may have moved and then corrected its writes since.
+  bool may_be_old = false;
+};
+
 }  // namespace
 
 Interims::Interims(Environment environment, Replica& replica, Copies copies, Duration write_timeout)
@@ -119,21 +125,27 @@ std::vector<Interim> Interims::waiting() const {
 std::set<std::string> Interims::notices() const {
   std::set<std::string> notices;
   for (const std::vector<Interim>& some : {copies_.all(), waiting()}) {
-    for (const Interim& interim : some) notices.insert(tagged::encode(interim));
+    for (const Interim& interim : some) {
+      notices.insert(tagged::encode(Notice{interim, !seen_whole_.contains(interim.id)}));
+    }
   }
   return notices;
 }
 
-std::vector<std::string> Interims::announce(const std::set<std::string>& notices) {
+Announcement Interims::announce(const std::set<std::string>& notices) {
   announced_.clear();
-  std::vector<std::string> entries;
-  for (const std::string& notice : notices) {
-    const Result<Interim> interim = tagged::decode<Interim>(notice);
-    if (!interim.ok() || replica_.registers().values.contains(interim->note().name)) continue;
-    announced_[interim->id] = *interim;
-    entries.push_back(*encode_entry(interim->note()));
+  Announcement announcement;
+  for (const std::string& bytes : notices) {
+    const Result<Notice> notice = tagged::decode<Notice>(bytes);
+    if (!notice.ok() || is_moved(notice->interim.id)) continue;
+    announcement.precedes_old_requests = announcement.precedes_old_requests || notice->may_be_old;
+    const Note note = notice->interim.note();
+    if (!replica_.registers().values.contains(note.name) &&
+        announced_.emplace(notice->interim.id, notice->interim).second) {
+      announcement.payloads.push_back(*encode_entry(note));
+    }
   }
-  return entries;
+  return announcement;
 }
 
 int64_t Interims::entry_wall_ns(int64_t now_ns) const {
@@ -206,10 +218,12 @@ std::optional<Interims::Need> Interims::need() const {
     return std::nullopt;
   }
   const LogStatus log = replica_.log().status();
+  if (log.is_wide) return std::nullopt;
   for (const size_t i : {0, 1}) {
     const NodeName& partner = reports.peers()[i];
     const NodeName& third = reports.peers()[1 - i];
-    // If one of the two is voted out, the other can go on with the third and not hear of this.
+    // If one of the two is voted out, or the log node counts, the other can go on with the third
+    // and not hear of this.
     const auto decides = [&](const NodeName& node) {
       return std::ranges::count(log.deciders, node);
     };

@@ -32,7 +32,7 @@ class Interims {
 
   // As the Herald of the log.
   std::set<std::string> notices() const;
-  std::vector<std::string> announce(const std::set<std::string>& notices);
+  Announcement announce(const std::set<std::string>& notices);
   // The office takes an entry's wall time to mean that it has all that was saved by then.
   int64_t entry_wall_ns(int64_t now_ns) const;
 

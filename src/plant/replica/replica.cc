@@ -6,7 +6,6 @@
 #include "base/tagged.h"
 #include "consensus/storage.h"
 #include "plant/possible_loss.h"
-#include "query/time_doubt.h"
 #include "store/upkeep/retention_control.h"
 
 namespace weir {
@@ -84,7 +83,7 @@ Replica::Replica(Environment environment, ReplicaOptions options, std::unique_pt
               .progressed = [this] { regulate(); },
               .disagreed = std::bind_front(&Replica::note_disagreement, this)}),
       reports_(environment, others(options_.log.voters, environment.transport.self()),
-               std::bind_front(&Replica::hear, this)),
+               std::bind_front(&Replica::hear, this), options_.log.log_node),
       offers_(environment, reports_),
       seals_(environment.runtime, *store_, exchange_, reports_, options_.seal_interval,
              std::bind_front(&Replica::note_disagreement, this)),
@@ -181,15 +180,12 @@ bool Replica::is_routine(std::string_view payload) const {
   return holds_samples(payload) || holds_tick(payload);
 }
 
-std::vector<std::string> Replica::announce(const Tidings& tidings, Duration log_time) {
-  std::vector<std::string> entries = listener_.announce(tidings.notices);
-  if (!tidings.after_loss) return entries;
+Announcement Replica::announce(const Tidings& tidings, Duration log_time) {
+  Announcement announcement = listener_.announce(tidings.notices);
+  if (!tidings.after_loss) return announcement;
   const int64_t kept_ns = std::max(log_.last_wall_ns(), store_->applied().wall_ns);
-  const std::string cause =
-      fmt::format("two nodes came back with empty or old disks, and {} has nothing after {}",
-                  environment_.transport.self(), format_second(kept_ns));
-  entries.push_back(*encode_entry(possible_loss(cause, log_time)));
-  return entries;
+  announcement.payloads.push_back(*encode_entry(possible_loss_of_two_disks(kept_ns, log_time)));
+  return announcement;
 }
 
 bool Replica::seal_is_due() const {
@@ -377,6 +373,7 @@ void Replica::role_changed(LogRole role) {
 }
 
 void Replica::span_appended(const Span& span, SpanMaker::Offer offer) {
+  listener_.span_appended(span);
   if (span.header().closes_seal()) seals_.seal_closed(span.header().last.position);
   if (log_.role() == LogRole::leader && !reports_.peers().empty()) offers_.send(std::move(offer));
 }

@@ -46,13 +46,14 @@ class Replica final : private ReplicatedLog::Application {
     // On every node: an entry of samples, of this size, has been applied.
     std::function<void(uint64_t bytes)> write_saved = [](uint64_t) {};
     std::function<void(const ClosedTick&)> tick_closed = [](const ClosedTick&) {};
+    std::function<void(const Span&)> span_appended = [](const Span&) {};
     // Also for each register that a restart finds.
     std::function<void(const std::string& name, const std::string& value)> register_changed =
         [](const std::string&, const std::string&) {};
     // As in ReplicatedLog::Application.
     std::function<std::set<std::string>()> notices = [] { return std::set<std::string>(); };
-    std::function<std::vector<std::string>(const std::set<std::string>&)> announce =
-        [](const std::set<std::string>&) { return std::vector<std::string>(); };
+    std::function<Announcement(const std::set<std::string>&)> announce =
+        [](const std::set<std::string>&) { return Announcement(); };
     std::function<int64_t(int64_t)> entry_wall_ns = [](int64_t now_ns) { return now_ns; };
   };
 
@@ -120,7 +121,7 @@ class Replica final : private ReplicatedLog::Application {
   }
   bool is_routine(std::string_view payload) const override;
   std::set<std::string> notices() const override { return listener_.notices(); }
-  std::vector<std::string> announce(const Tidings& tidings, Duration log_time) override;
+  Announcement announce(const Tidings& tidings, Duration log_time) override;
   int64_t entry_wall_ns(int64_t now_ns) const override { return listener_.entry_wall_ns(now_ns); }
   void role_changed(LogRole role) override;
   uint64_t lineage(uint64_t first_epoch) const override {
