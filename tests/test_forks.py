@@ -7,7 +7,6 @@ from test_store import span_files
 
 from harness import wait_until, weir
 from harness.clocks import Clocks
-from harness.known import expect, known_bug
 from harness.releases import SECOND
 
 VALUES = "SELECT value FROM samples WHERE key = 'm' ORDER BY time"
@@ -232,7 +231,6 @@ def states_of(cluster):
     return [replica["state"] for replica in cluster.chain()["replica_details"]]
 
 
-@known_bug("--order before names no risk for a gap in the history that it admits")
 def test_admitting_an_older_history_names_its_gap(start_cluster, tmp_path):
     cluster = start_cluster(
         settings={"budget.outage": "3s", "budget.catch_up": "2s", "budget.outages": 1}
@@ -272,4 +270,4 @@ def test_admitting_an_older_history_names_its_gap(start_cluster, tmp_path):
     time.sleep(4)
     if wait_until(answer, "a ruling").returncode == 0:
         wait_until(lambda: [4] in cluster.rows(VALUES), "the admission")
-        expect([2] in cluster.rows(VALUES), "a saved sample is missing, and no risk was named")
+        assert [2] in cluster.rows(VALUES), "a saved sample is missing, and no risk was named"

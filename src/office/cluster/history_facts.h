@@ -81,6 +81,8 @@ struct Successor {
   std::optional<Range> left_out;
   // The rival's newest file is stamped before the old history's last write.
   bool may_be_late = false;
+  // The plant positions from the first to the last gap in what has come of the rival.
+  std::optional<Range> rival_gaps;
 };
 
 }  // namespace weir::office

@@ -81,7 +81,7 @@ Status ask_for_the_order(const std::string& name, const Successor& successor,
 }
 
 // The chain has the new history already. So it keeps to that, and then admits the old one.
-Result<std::string> rule_on_late_history(OfficeCommand command, const Descent& late,
+Result<std::string> rule_on_late_history(OfficeCommand command, const Successor& successor,
                                          const Witnesses& witnesses, int64_t wall_ns,
                                          SourceRecord& source) {
   const auto has_a_third = [](const ReplicaReport* one) {
@@ -93,6 +93,15 @@ Result<std::string> rule_on_late_history(OfficeCommand command, const Descent& l
         "dismiss-fork, and then admit, which lists their runs and takes --only",
         command.argument("source"));
   }
+  std::vector<Risk> risks;
+  if (const std::optional<Range>& gaps = successor.rival_gaps) {
+    risks.push_back({"old-gap", fmt::format("the older history lacks some of its plant's positions "
+                                            "{} to {}. Wait for files that are on their way, and "
+                                            "import any export of that plant. This shows the rest",
+                                            gaps->after + 1, gaps->last)});
+  }
+  WEIR_ASSIGN(const std::string accepted, accept(risks, command.argument("accept")));
+  const Descent& late = *successor.rival;
   const Choice* own = choice_against(late, witnesses);
   command.arguments["keep"] = own != nullptr ? name_of_history(own->path.head) : "";
   const std::set<uint64_t> retired_before = source.retired_epochs;
@@ -105,8 +114,9 @@ Result<std::string> rule_on_late_history(OfficeCommand command, const Descent& l
     if (is_late && !retired_before.contains(tip.epoch))
       source.due_admission->epochs.insert(tip.epoch);
   }
-  return fmt::format("{} has the new history already, and will admit the old one: {}",
-                     command.argument("source"), reason);
+  return fmt::format("{} has the new history already, and will admit the old one{}: {}",
+                     command.argument("source"), accepted.empty() ? "" : ", accepting " + accepted,
+                     reason);
 }
 
 // A seam ends no later than the newest head that was heard (`seam_as_declared`). So that head must
@@ -169,7 +179,7 @@ Result<std::string> rule_new_lineage(const OfficeCommand& command, const Witness
   }
   if (successor->rival && !declared.order) return ask_for_the_order(name, *successor, witnesses);
   if (successor->rival && declared.order == Order::before)
-    return rule_on_late_history(command, *successor->rival, witnesses, wall_ns, source);
+    return rule_on_late_history(command, *successor, witnesses, wall_ns, source);
   if (successor->contested) {
     return refused(
         "the old history of {} is still being sent, or was heard last. If two plants are running, "

@@ -158,6 +158,10 @@ Successor successor_of_head(const OfficeStore& store, const Heads& heads, const 
   std::ranges::copy(choice.retired_epochs, std::back_inserter(successor.retired_epochs));
   successor.left_out =
       left_out_by(successor.set_aside, heads, tree, store.applied().position, old, rival);
+  if (const std::vector<Range> lacking =
+          gaps_in(sent, parting.shared.position, rival.tip().position);
+      !lacking.empty())
+    successor.rival_gaps = {lacking.front().after, lacking.back().last};
   if (old == nullptr) return successor;
 
   successor.old = descent_of(old->manifest);
