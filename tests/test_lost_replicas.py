@@ -1,4 +1,4 @@
-"""Queries and new rows go on by themselves when two nodes of six die, a rack does, or the power fails."""
+"""Queries and new rows go on when two nodes of six die, a rack does, or the power fails."""
 
 import itertools
 import shutil

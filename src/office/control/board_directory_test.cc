@@ -41,6 +41,25 @@ class BoardDirectoryTest : public testing::Test {
   BoardDirectory follower_;
 };
 
+TEST_F(BoardDirectoryTest, AMoveEndsOnlyOnceTwoThatStayAreWholeAndHaveThePoint) {
+  SourceRecord source = directory().sources.at("s01");
+  source.placement = {.replicas = {"o1", "o2", "o3"}, .move = Move{"o4", "o3"}};
+  ASSERT_EQ(commit({.sources = {{"s01", source}}}), ok());
+  const board::Point point{Position{90}, 7};
+  show(point);
+  source.placement = after_move(source.placement, *source.placement.move);
+  board::Tally tally;
+  const auto may_end_after = [&](const NodeName& node, bool is_whole, const board::Point& tip) {
+    tally.record(node, "s01", {.ruling = chain().ruling, .is_whole = is_whole, .points = {tip}});
+    return check_moves({.sources = {{"s01", source}}}, directory(), board_, tally).ok();
+  };
+  EXPECT_FALSE(may_end_after("o3", true, point));
+  EXPECT_FALSE(may_end_after("o1", true, point));
+  EXPECT_FALSE(may_end_after("o2", true, {Position{80}, 6}));
+  EXPECT_FALSE(may_end_after("o4", false, point));
+  EXPECT_TRUE(may_end_after("o4", true, point));
+}
+
 TEST_F(BoardDirectoryTest, AnOldDirectoryIsCarriedWholeAndItsChainsAreInherited) {
   EXPECT_EQ(encode_entry(directory()), encode_entry(old_));
   EXPECT_EQ(chain().standing, board::Standing::inherited);

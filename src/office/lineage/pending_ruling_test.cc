@@ -38,6 +38,22 @@ void make_breaks(World& world, size_t count) {
   }
 }
 
+TEST(PendingRuling, HoldsUpNoRead) {
+  World world({.nodes = 3});
+  restore_the_plant(world);
+  hold_up_a_ruling(world);
+  const NodeName clerk = world.any().overview().leader;
+  size_t while_pending = 0;
+  for (int read = 0; read < 100; ++read, world.run_for(50ms)) {
+    while_pending += record_of(world).pending_break ? 1 : 0;
+    const Duration began = world.scheduler.now();
+    ASSERT_EQ(world.read_on(clerk).status(), ok()) << read;
+    EXPECT_LT(world.scheduler.now() - began, 100ms) << read;
+  }
+  EXPECT_GT(while_pending, 0);
+  EXPECT_EQ(record_of(world).breaks.size(), 1);
+}
+
 TEST(PendingRuling, EndsThoughReplicasWithAnEarlierBreakRestartMeanwhile) {
   World world({.nodes = 3});
   make_breaks(world, 1);

@@ -83,6 +83,7 @@ TEST(ReplicaReads, MessagesThatTakeOverHalfASecondFailNoRead) {
   world.network.faults.delay_min = world.network.faults.delay_max = 600ms;
   EXPECT_EQ(why_unreadable(world), "");
   EXPECT_TRUE(world.read().ok());
+  EXPECT_TRUE(world.catches_up());
 }
 
 void restart_until_open(World& world, const NodeName& node) {

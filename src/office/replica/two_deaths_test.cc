@@ -48,6 +48,17 @@ TEST_P(TwoDeaths, SoTheyDoAfterAPowerCutWithOneDeadAndOneOldDisk) {
   expect_all_goes_on(world, world.scheduler.now());
 }
 
+TEST_P(TwoDeaths, AndAfterAPowerCutFromWhichTwoDoNotReturn) {
+  World world({.sources = kChains});
+  world.run_for(4s);
+  const std::vector<NodeName> all = world.up();
+  for (const NodeName& node : all) world.crash(node);
+  for (int node = 1; node <= 6; ++node) {
+    if (node != GetParam() && node != GetParam() + 1) world.start(fmt::format("o{}", node));
+  }
+  expect_all_goes_on(world, world.scheduler.now());
+}
+
 INSTANTIATE_TEST_SUITE_P(First, TwoDeaths, testing::Range(1, 6));
 
 }  // namespace
