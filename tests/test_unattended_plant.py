@@ -8,6 +8,32 @@ from harness.collect_service import Collector, free_port
 from harness.lone_plant import LonePlant
 
 
+def test_the_office_sees_each_node_of_a_plant(start_cluster):
+    cluster = start_cluster()
+    plant = cluster.substations[0]
+    dead, other = plant.followers()
+    dead.kill()
+    for _ in range(3):
+        assert other.get("/status", token="no-token-of-this-plant").status == 401
+
+    def seen():
+        nodes = {node["name"]: node for node in cluster.chain()["plant"]["node_details"]}
+        assert nodes[dead.name]["version"] is None and nodes[other.name]["refused_logins"] >= 1
+        return nodes[other.name]
+
+    node = wait_until(seen)
+    assert node["version"] == other.status()["version"] and node["disk_free_bytes"] > 0
+    assert not cluster.chain()["plant"]["upgrade_unfinished"]
+    office = cluster.office[0]
+    table = weir("status", "--sites", *office.target, check=False).stdout.splitlines()
+    assert ["s01", dead.name, "down", "0"] in [line.split() for line in table]
+    assert f'node="{other.name}"' in next(
+        name
+        for name in sorted(office.metrics(), key=lambda name: other.name not in name)
+        if name.startswith("weir_site_node_info")
+    )
+
+
 def test_the_office_hears_of_a_lost_device(start_cluster, tmp_path):
     cluster = start_cluster()
     nobody = {"devices.meter.address": f"modbus://127.0.0.1:{free_port()}/1"}

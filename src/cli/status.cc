@@ -1,3 +1,5 @@
+#include <absl/time/clock.h>
+
 #include <boost/json/serialize.hpp>
 
 #include "base/printable.h"
@@ -126,6 +128,36 @@ void print_nodes(const json::array& nodes) {
   fmt::print("\n");
 }
 
+// As each plant's newest file says.
+void print_sites(const json::array& chains) {
+  constexpr std::string_view kRow = "{:<12} {:<12} {:<20} {:>10} {:>17} {:>15}\n";
+  fmt::print(kRow, "SOURCE", "NODE", "RELEASE", "FREE GB", "CERTIFICATE DAYS", "REFUSED LOGINS");
+  for (const json::value& chain : chains) {
+    const json::value& plant = chain.at("plant");
+    const json::value nodes = plant.is_null() ? plant : newer(plant, "node_details");
+    if (!nodes.is_array() || nodes.get_array().empty()) {
+      fmt::print(kRow, text(chain.at("source")), "",
+                 plant.is_null() ? "not heard" : text(plant.at("version")), "", "", "");
+      continue;
+    }
+    for (const json::value& node : nodes.get_array()) {
+      const json::value& version = node.at("version");
+      const json::value& free = node.at("disk_free_bytes");
+      const json::value& ends = node.at("certificate_ends");
+      absl::Time end;
+      const bool has_end = absl::ParseTime(absl::RFC3339_full, text(ends), &end, nullptr);
+      fmt::print(
+          kRow, text(chain.at("source")), text(node.at("name")),
+          version.is_null()
+              ? "down"
+              : text(version) + (plant.at("upgrade_unfinished") == true ? ", unfinished" : ""),
+          free.is_null() ? "" : fmt::format("{:.1f}", free.to_number<double>() / 1e9),
+          has_end ? fmt::to_string((end - absl::Now()) / absl::Hours(24)) : "",
+          text(node.at("refused_logins")));
+    }
+  }
+}
+
 void print_losses(const json::array& losses) {
   if (!losses.empty()) fmt::print("\nWould the office survive the loss of\n");
   for (const json::value& loss : losses) {
@@ -244,13 +276,16 @@ void print_status(const Target& target, const json::object& status, bool all) {
   print_alarms(status, is_brief ? kAlarmsOfOneCodeMax : SIZE_MAX);
 }
 
-Result<Health> report(const Target& target, bool as_json, bool all) {
+Result<Health> report(const Target& target, bool as_json, bool all, bool sites) {
   WEIR_ASSIGN(const std::string body, target.fetch({.path = "/status", .timeout = 10s}));
   WEIR_ASSIGN(const json::object status, parse_json_object(body));
   if (!status.contains("alarms"))
     return invalid("{} is not a plant, gateway or office node", target.url);
   if (as_json) {
     fmt::print("{}", body);
+  } else if (sites) {
+    if (!status.contains("chains")) return invalid("--sites needs an office node");
+    print_sites(status.at("chains").as_array());
   } else {
     print_status(target, status, all);
   }
@@ -270,8 +305,10 @@ const Command kStatus("status", "Show health; exit 0 well, 1 repairing, 2 alarm,
                         auto as_json = arguments.flag("--json", "Print the node's answer as it is");
                         auto all =
                             arguments.flag("--all", "List each chain and alarm of a large office");
+                        auto sites =
+                            arguments.flag("--sites", "List the nodes of each plant instead");
                         return [=]() -> Status {
-                          const Result<Health> health = report(*target, *as_json, *all);
+                          const Result<Health> health = report(*target, *as_json, *all, *sites);
                           if (!health.ok())
                             fmt::print(stderr, "weir: {}\n", message_of(health.status()));
                           std::exit(health.value_or(kUnknown));

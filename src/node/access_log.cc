@@ -228,6 +228,7 @@ void AccessLog::close() {
 void AccessLog::add_attempt(const Caller& caller, const std::string& request,
                             const Status& outcome) {
   if (outcome.ok()) return add(caller, "login", {{"request", request}});
+  ++refusals_;
   add(caller, "refusal", {{"request", request}, {"error", message_of(outcome)}});
 }
 

@@ -66,6 +66,7 @@ class AccessLog {
 
   // Sends the lines from `since_ns` on, of one token or else of all. Each token's are in order.
   Status read(const std::optional<std::string>& token, int64_t since_ns, const BodySink& sink);
+  uint64_t refusals() const { return refusals_; }
   uint64_t lost_lines() const { return lost_lines_; }
   // For a day after a token's own flood has cost it lines of the last day, and while the disk takes
   // no lines.
@@ -99,6 +100,7 @@ class AccessLog {
   const std::string node_;
   const uint64_t bytes_max_;
   std::atomic<uint64_t> lost_lines_ = 0;
+  std::atomic<uint64_t> refusals_ = 0;
 
   std::mutex statements_mutex_;
   std::set<Statement*> statements_;

@@ -121,7 +121,10 @@ class Plant final : private SenderHost {
   void refresh_registers(Callback<Status> done);
   // Of the whole plant, as far as this node has heard. This is what the office sees.
   PlantHealth health() const override;
-  void set_access_alarms(std::vector<Alarm> alarms) { access_alarms_ = std::move(alarms); }
+  void note_access(std::vector<Alarm> alarms, uint64_t refused_logins) {
+    access_alarms_ = std::move(alarms);
+    refused_logins_ = refused_logins;
+  }
   // Of this node.
   std::vector<Alarm> alarms() const;
   std::optional<Boundary> lost_through() const override { return evictor_.lost_through(); }
@@ -154,6 +157,7 @@ class Plant final : private SenderHost {
   std::vector<Alarm> own_alarms() const;
   std::vector<NodeName> nodes_down() const;
   NodeReport own_report() const;
+  void add_node_facts(PlantHealth& health) const;
 
   std::unique_ptr<SiteClock> clock_;
   Environment environment_;  // with `clock_` as its runtime

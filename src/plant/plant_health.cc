@@ -144,6 +144,31 @@ NodeReport Plant::own_report() const {
           .refused_logins = refused_logins_};
 }
 
+void Plant::add_node_facts(PlantHealth& health) const {
+  const PeerReports& reports = replica_->reports();
+  const NodeReport own{.version = std::string(version()),
+                       .disk = replica_->store().stats().disk,
+                       .formats = format_levels(),
+                       .certificate_end_day = options_.certificate_end_day,
+                       .refused_logins = refused_logins_};
+  std::map<NodeName, const NodeReport*> all{{health.node, &own}};
+  for (const NodeName& peer : reports.peers()) all[peer] = reports.fresh(peer);
+  if (const NodeName& name = options_.replica.log.log_node; !name.empty()) {
+    all[name] = reports.of_log_node();
+  }
+  for (const auto& [name, report] : all) {
+    PlantNodeFacts& facts = health.nodes.emplace_back(PlantNodeFacts{name});
+    if (report == nullptr) continue;
+    facts = {name,
+             report->version,
+             report->disk.free_bytes >> 20,
+             report->disk.total_bytes >> 20,
+             report->certificate_end_day,
+             report->refused_logins};
+    health.upgrade_unfinished = health.upgrade_unfinished || !is_in_force(report->formats.known);
+  }
+}
+
 PlantHealth Plant::health() const {
   const DiskSpace disk = replica_->store().stats().disk;
   PlantHealth health{.node = environment_.transport.self(),
@@ -178,6 +203,7 @@ PlantHealth Plant::health() const {
           {alarm.code, options_.replica.log.log_node + ": " + alarm.message, alarm.action});
     }
   }
+  add_node_facts(health);
   return health;
 }
 

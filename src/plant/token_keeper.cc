@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/tagged.h"
 #include "base/wire.h"
+#include "node/access_log.h"
 #include "node/token_routes.h"
 #include "plant/api/routes.h"
 
@@ -92,7 +93,7 @@ void TokenKeeper::save_and_raise_alarms() {
                       "A restore could bring back a revoked token. Let this node write that "
                       "file, or set auth.revoked_file to a place outside node.data."});
   }
-  plant_.set_access_alarms(std::move(alarms));
+  plant_.note_access(std::move(alarms), host_.access_log().refusals());
 }
 
 void TokenKeeper::note_expiries(int64_t agreed_ns) {

@@ -105,11 +105,18 @@ bool check_signature(const Envelope& envelope, const Keyring& keyring, FileHead&
 }
 
 // These texts are passed on as JSON. One may quote a path in another encoding.
+constexpr size_t kPlantNodesMax = 8;
+
 void drop_what_is_not_utf8(PlantHealth& health) {
   const auto mend = [](std::string& text) { text = boost::locale::conv::utf_to_utf<char>(text); };
   mend(health.version);
   mend(health.node);
   std::ranges::for_each(health.nodes_down, mend);
+  health.nodes.resize(std::min(health.nodes.size(), kPlantNodesMax));
+  for (PlantNodeFacts& node : health.nodes) {
+    mend(node.name);
+    mend(node.version);
+  }
   for (Alarm& alarm : health.alarms) {
     for (std::string* text : {&alarm.code, &alarm.message, &alarm.action}) mend(*text);
   }

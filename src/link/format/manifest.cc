@@ -55,6 +55,11 @@ bool KeptBudget::foresees(Duration outage_length) const {
   return to_seconds(outage_length) >= share * to_seconds(passes.back().outage);
 }
 
+std::optional<int64_t> PlantNodeFacts::certificate_end_ns() const {
+  if (certificate_end_day == 0) return std::nullopt;
+  return std::min<int64_t>(certificate_end_day, Duration::max() / 24h) * Duration(24h).count();
+}
+
 bool Manifest::still_sends(Range gap) const {
   const Range older{gap.after, std::min(gap.last, sending_after)};
   return gap.after >= sending_after ||

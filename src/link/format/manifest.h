@@ -125,6 +125,19 @@ struct KeptBudget {
 // The alarm of a plant whose link has no room to repeat its data.
 inline constexpr std::string_view kLinkTooSmall = "link_too_small";
 
+// About 35 bytes in each file.
+struct PlantNodeFacts {
+  std::string name;
+  std::string version;  // empty while the node is not heard
+  uint64_t disk_free_mib = 0;
+  uint64_t disk_total_mib = 0;
+  uint32_t certificate_end_day = 0;  // since 1970, of the first to end; 0 without TLS
+  uint64_t refused_logins = 0;       // since its start
+
+  std::optional<int64_t> certificate_end_ns() const;
+  bool operator==(const PlantNodeFacts&) const = default;
+};
+
 struct PlantHealth {
   std::string version;
   std::string node;  // that wrote the file
@@ -141,6 +154,9 @@ struct PlantHealth {
   // How far the leader's wall times are ahead of one that two of the plant's clocks have reached.
   // Release 0.4.0 does not say.
   std::optional<Duration> stamp_lead;
+  // From release 0.5.0 on.
+  std::vector<PlantNodeFacts> nodes;
+  bool upgrade_unfinished = false;
 
   static constexpr size_t kPackedFields = 12;
   static constexpr Duration kUnknownLead = Duration::max();  // it knows no second clock

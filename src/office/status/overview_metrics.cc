@@ -5,6 +5,23 @@
 namespace weir::office {
 namespace {
 
+void report_plant_node(const std::string& source, const PlantNodeFacts& node, Metrics& metrics) {
+  if (node.version.empty()) return;
+  const Metrics::Labels labels{{"source", source}, {"node", node.name}};
+  metrics.gauge("weir_site_node_info", "1, with the release of a plant's node.", 1,
+                {{"source", source}, {"node", node.name}, {"version", node.version}});
+  metrics.counter("weir_site_node_refused_logins_total", "Since that node started.",
+                  static_cast<double>(node.refused_logins), labels);
+  if (node.disk_total_mib > 0) {
+    metrics.gauge("weir_site_node_disk_free_bytes", "Of its data disk.",
+                  static_cast<double>(node.disk_free_mib << 20), labels);
+  }
+  if (const std::optional<int64_t> end_ns = node.certificate_end_ns()) {
+    metrics.gauge("weir_site_node_certificate_end_seconds",
+                  "The day of its first certificate's end.", to_seconds(Duration(*end_ns)), labels);
+  }
+}
+
 void report_chain(const ChainView& chain, Metrics& metrics) {
   const Metrics::Labels labels{{"source", chain.source}};
   const ChainReport& report = chain.report;
@@ -67,6 +84,10 @@ void report_chain(const ChainView& chain, Metrics& metrics) {
     gauge("weir_chain_plant_nodes_down", "As the plant says.", report.plant->nodes_down.size());
     gauge("weir_chain_plant_disk_free_bytes", "As the plant says.", report.plant->disk_free_bytes);
     gauge("weir_chain_plant_unsent_bytes", "As the plant says.", report.plant->unsent_bytes);
+    gauge("weir_chain_plant_upgrade_unfinished", "As the plant says.",
+          report.plant->upgrade_unfinished);
+    for (const PlantNodeFacts& node : report.plant->nodes)
+      report_plant_node(chain.source, node, metrics);
   }
 }
 

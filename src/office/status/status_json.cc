@@ -107,6 +107,16 @@ value budget_json(const std::optional<KeptBudget>& budget) {
                 {"mbit", mbit(static_cast<double>(budget->link_bytes_per_s))}};
 }
 
+object plant_node_json(const PlantNodeFacts& node) {
+  const bool has_disk = node.disk_total_mib > 0;
+  return {{"name", node.name},
+          {"version", text_or_null(node.version)},
+          {"disk_free_bytes", has_disk ? value(node.disk_free_mib << 20) : value()},
+          {"disk_total_bytes", has_disk ? value(node.disk_total_mib << 20) : value()},
+          {"certificate_ends", wall(node.certificate_end_ns())},
+          {"refused_logins", node.refused_logins}};
+}
+
 value plant_json(const ChainReport& report) {
   if (!report.plant) return {};
   const PlantHealth& plant = *report.plant;
@@ -114,6 +124,8 @@ value plant_json(const ChainReport& report) {
                 {"sender", plant.node},
                 {"nodes", plant.node_count},
                 {"nodes_down", each(plant.nodes_down, text_or_null)},
+                {"node_details", each(plant.nodes, plant_node_json)},
+                {"upgrade_unfinished", plant.upgrade_unfinished},
                 {"quorum", report.plant_has_quorum},
                 {"disk_free_bytes", plant.disk_free_bytes},
                 {"disk_total_bytes", plant.disk_total_bytes},
