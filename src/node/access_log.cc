@@ -270,7 +270,7 @@ void AccessLog::write_waiting(bool with_lines) {
   if (!begun.empty() || !ended.empty()) {
     // What an earlier process left in that file must be logged first.
     const Status found = find_files();
-    written.Update(found.ok() ? under_way_.update(std::move(begun), ended) : found);
+    written.Update(found.ok() ? under_way_.update(std::exchange(begun, {}), ended) : found);
   }
   lock.lock();
   writing_since_.reset();

@@ -35,7 +35,7 @@ struct SurveyTest : testing::Test {
               std::vector(kSources, point_of(*holding.snapshot()))};
   }
 
-  void place(std::vector<ReplicaAddress> replicas) {
+  void place(const std::vector<ReplicaAddress>& replicas) {
     auto sources = std::make_shared<std::vector<SourceLocation>>(*points.sources);
     for (SourceLocation& location : *sources) location.replicas = replicas;
     points.sources = std::move(sources);

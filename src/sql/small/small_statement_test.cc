@@ -80,8 +80,20 @@ class SmallStatementsTest : public testing::Test {
     return chain;
   }
 
+  struct Office final : Sources {
+    void confirm_points(Callback<Result<PointsPtr>> done) override { done(points); }
+    Locations published() const override { return points->sources; }
+    void pin(const std::string& /*source*/, Callback<Result<PinnedSource>> /*done*/) override {}
+
+    PointsPtr points;
+  };
+
   SmallStatementsTest() {
-    replica.publish({{"s01", {replica.address()}}, {"s02", {{"", Replica::kOwnUrl}}}});
+    const std::vector<SourceLocation> sources{{"s01", {replica.address()}},
+                                              {"s02", {{"", Replica::kOwnUrl}}}};
+    office.points = std::make_shared<const Points>(
+        Points{std::make_shared<const std::vector<SourceLocation>>(sources),
+               std::vector(sources.size(), point_of(*holding.snapshot()))});
   }
 
   static std::vector<ColumnInfo> columns_of(const SmallStatement& statement) {
@@ -121,7 +133,8 @@ class SmallStatementsTest : public testing::Test {
 
   Holding holding{chain()};
   Replica replica{holding.snapshot()};
-  SmallStatements small{replica.surveys(), replica};
+  Office office;
+  SmallStatements small{replica.surveys(), office};
 };
 
 TEST_F(SmallStatementsTest, ItOrdersGroupsAndLimits) {
