@@ -22,10 +22,10 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 from harness import wait_until  # noqa: E402
 from harness.process import process_stat  # noqa: E402
-from national_fault import lose_node_in_catch_up, write_first_probes  # noqa: E402
+from national_fault import lose_node_in_catch_up, probed, write_first_probes  # noqa: E402
 from national_fleet import Fleet, add_fleet_arguments  # noqa: E402
 from trial import Meter  # noqa: E402
-from users import threads_of  # noqa: E402
+from users import crowd, threads_of  # noqa: E402
 
 NEWEST = (
     "SELECT source, max(time_ns) FROM samples WHERE db = 'load' AND key = '{}' AND field = '{}'"
@@ -40,10 +40,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--dir", help="where to make the run's folder, which is then removed")
     parser.add_argument("--plants-dir", help="the same for the plants' data, if elsewhere")
     parser.add_argument("--lose-node", type=int, metavar="SECONDS", help="of the outage before it")
+    parser.add_argument("--users", type=int, help="so many ask short queries without a pause")
     return parser.parse_args()
 
 
-def measure_cost(fleet: Fleet, seconds: int) -> None:
+def measure_cost(fleet: Fleet, seconds: int) -> float:
+    """Gives the cores that the office uses."""
     meter, began = Meter(fleet.office), time.monotonic()
     before = process_stat(fleet.process.pid)
     time.sleep(seconds)
@@ -63,6 +65,20 @@ def measure_cost(fleet: Fleet, seconds: int) -> None:
         f"a chain costs the office {cores / count:.4f} cores, {size_mb / count:.1f} MB and "
         f"{threads / count:.1f} threads"
     )
+    return cores
+
+
+def measure_crowd(fleet: Fleet, users: int, idle_cores: float, seconds: int = 10) -> None:
+    """Each query is for one site's own series, and names no source."""
+    sites = [random.choice(fleet.sites) for _ in range(5000)]
+    requests = [("/sql", probed(fleet, site, site), "[[1]]") for site in sites]
+    token = (fleet.folder / "office" / "read.token").read_text().strip()
+    for _ in range(3):  # the first also fills the index of names
+        meter, began = Meter(fleet.office), time.monotonic()
+        count, failures = crowd(token, [], fleet.office, users, requests, seconds)
+        meter.look()
+        used_s = sum(map(meter.used_s, fleet.office)) - idle_cores * (time.monotonic() - began)
+        print(f"{used_s / count * 1e6:.0f} CPU-us each beyond the writes; {failures} failed")
 
 
 def time_calls(what: str, call: Callable[[], object], count: int) -> None:
@@ -114,11 +130,14 @@ def run(options: argparse.Namespace, fleet: Fleet) -> None:
     print("started", flush=True)
     fleet.await_live(120)
     time.sleep(options.settle)  # the office compacts the history that it has just been sent
-    measure_cost(fleet, options.seconds)
+    cores = measure_cost(fleet, options.seconds)
     series = common_series(fleet)
     measure_reads(fleet, series)
-    if options.lose_node:
+    if options.users or options.lose_node:
         write_first_probes(fleet)
+    if options.users:
+        measure_crowd(fleet, options.users, cores)
+    if options.lose_node:
         lose_node_in_catch_up(fleet, series, time.time() + options.lose_node, options.readers)
     check(fleet)
 

@@ -10,8 +10,6 @@ namespace {
 // A tick that gives hundreds of lanes a few microseconds of work each then starts no thread.
 constexpr Duration kWaitMax = 500us;
 constexpr Duration kYieldingWaitMax = 10ms;
-// Eight lanes that begin within this time follow each other quickly.
-constexpr Duration kBrisk = 300us;
 constexpr size_t kDoublingsMax = 30;
 // With this many threads and waiting lanes, more threads mostly mean that each waits longer for a
 // processor.
@@ -30,7 +28,8 @@ void name_own_thread(const std::string& name) {
 
 }  // namespace
 
-LanePool::LanePool(Duration idle_life) : idle_life_(idle_life), manager_(&LanePool::manage, this) {}
+LanePool::LanePool(Duration idle_life, Duration brisk)
+    : idle_life_(idle_life), brisk_(brisk), manager_(&LanePool::manage, this) {}
 
 void LanePool::run(const Lane& lane, Task work) {
   Lock lock(mutex_);
@@ -40,7 +39,7 @@ void LanePool::run(const Lane& lane, Task work) {
   if (!was_idle) return;
   Crew& crew = crews_[lane.priority];
   const Duration now = monotonic_now();
-  if (crew.waiting.empty() && !crew.idle.empty() && now >= crew.brisk_until()) {
+  if (crew.waiting.empty() && !crew.idle.empty() && now >= brisk_until(crew)) {
     crew.note_begin(now);
     return wake_worker(crew, found, lock);
   }
@@ -52,7 +51,9 @@ void LanePool::run(const Lane& lane, Task work) {
   }
 }
 
-Duration LanePool::Crew::brisk_until() const { return began_at[begun % began_at.size()] + kBrisk; }
+Duration LanePool::brisk_until(const Crew& crew) const {
+  return crew.began_at[crew.begun % crew.began_at.size()] + brisk_;
+}
 
 // When its first waiting lane should get a thread.
 Duration LanePool::next_due(const Crew& crew) const {
@@ -64,8 +65,8 @@ Duration LanePool::next_due(const Crew& crew) const {
   if (!is_crowded && crew.idle.empty()) wait = yields ? kYieldingWaitMax : kWaitMax;
   // A queue that lasts gets more threads, however quickly it moves: each after twice as long.
   const Duration lasts =
-      crew.queued_since + kBrisk * (int64_t{1} << std::min(crew.reinforced, kDoublingsMax));
-  return std::max(crew.waiting.front().since + wait, std::min(crew.brisk_until(), lasts));
+      crew.queued_since + brisk_ * (int64_t{1} << std::min(crew.reinforced, kDoublingsMax));
+  return std::max(crew.waiting.front().since + wait, std::min(brisk_until(crew), lasts));
 }
 
 // Releases the lock.

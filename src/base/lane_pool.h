@@ -22,8 +22,9 @@ namespace weir {
 // Every method may be called from any thread.
 class LanePool {
  public:
-  // A thread ends once it has had no work for `idle_life`.
-  explicit LanePool(Duration idle_life = 20s);
+  // A thread ends once it has had no work for `idle_life`. Eight lanes that begin within `brisk`
+  // follow each other quickly.
+  explicit LanePool(Duration idle_life = 20s, Duration brisk = 300us);
   ~LanePool() { stop(); }
 
   void run(const Lane& lane, Task work);
@@ -54,11 +55,11 @@ class LanePool {
     size_t reinforced = 0;    // by so many threads, since then
 
     void note_begin(Duration now) { began_at[begun++ % began_at.size()] = now; }
-    Duration brisk_until() const;
     Lanes::iterator take_next(Duration now);
   };
 
   static void wake_worker(Crew& crew, Lanes::iterator lane, Lock& lock);
+  Duration brisk_until(const Crew& crew) const;
   Duration next_due(const Crew& crew) const;
   void manage();
   void start_worker(Lanes::iterator lane, Lock& lock);
@@ -66,6 +67,7 @@ class LanePool {
   void drain(Lanes::iterator lane, Lock& lock);
 
   const Duration idle_life_;
+  const Duration brisk_;
   mutable std::mutex mutex_;
   Lanes lanes_;  // those with work
   std::map<Priority, Crew> crews_;

@@ -83,7 +83,11 @@ void ask(SmallStatements& small, size_t chain, size_t series) {
   const SqlRequest request{
       fmt::format("SELECT int_value FROM samples WHERE key = '{}'", key_of(chain, series))};
   const SmallStatement statement = read_small_statement(request, "UTC", 0).value();
-  const auto answer = [&] { return small.answer(statement, 0, {}, [] { return ok(); }).value(); };
+  const TokenScope scope;
+  const auto answer = [&] {
+    const auto run = small.begin(statement, 0, scope);
+    return run ? run->finish([] { return ok(); }).value() : std::nullopt;
+  };
   std::optional<SmallAnswer> got = answer();
   if (!got) {
     small.admit(statement, {{"int_value", SqlType::numeric}});

@@ -84,6 +84,7 @@ class PlainSession final : public Session {
     return Description{std::vector(request.parameters.size() + 1, SqlType::int64),
                        TwoRows().columns()};
   }
+  Await get_ahead(const SqlRequest& /*request*/) override { return nullptr; }
   Result<std::unique_ptr<Cursor>> execute(SqlRequest) override {
     return std::make_unique<TwoRows>();
   }

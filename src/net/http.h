@@ -46,8 +46,9 @@ struct HttpRequest {
   Duration upload_took{};  // from its head to the end of its body
   // It is its connection's first, and the connection was made just before it was read.
   bool came_at_once = false;
-  std::string address;  // of the caller's machine
-  TokenScope scope;     // of its token
+  bool is_in_crowd = false;  // as in Place
+  std::string address;       // of the caller's machine
+  TokenScope scope;          // of its token
   TokenPass pass;
 
   Caller caller() const { return {.token = principal, .address = address, .scope = scope}; }
@@ -78,6 +79,9 @@ struct HttpResponse {
   // If set, the real response is what this gives to `finish`, once and from any thread. Until then
   // the request stays valid, and takes no thread.
   std::function<void(std::function<void(HttpResponse)> finish)> deferred;
+  // If set, the same holds until this has ended. The handler then goes on with `then`.
+  Await await;
+  std::function<HttpResponse()> then;
 };
 
 std::string percent_decoded(const std::string& text);

@@ -150,6 +150,7 @@ struct HttpServer::State {
     std::string logged_in;
     Result<HttpRequest> request = absl::CancelledError();
     std::optional<HttpResponse> response;  // to that, until it is sent
+    std::function<HttpResponse()> then;    // in its place, while the handler awaits something
   };
 
   // For a request whose token works.
@@ -192,7 +193,11 @@ struct HttpServer::State {
       const Status wanted = request.check_still_wanted();
       if (!wanted.ok()) return refuse(request, wanted);
     }
-    HttpResponse response = handle(**route, request);
+    return guard(handle(**route, request), request, reads);
+  }
+
+  HttpResponse guard(HttpResponse response, const HttpRequest& request, bool reads) const {
+    if (response.await) return response;
     // A query asks the peers in its handler, so only now does the node know of every revocation.
     if (reads) {
       if (const Status again = request.pass.check(); !again.ok()) return refuse(request, again);
@@ -223,14 +228,20 @@ struct HttpServer::State {
       return false;
     }
     request->address = visit.address;
+    request->is_in_crowd = visit.place.is_in_crowd();
     visit.response = answer(socket, connection, *request, visit);
     return true;
   }
 
   Served serve_requests(Socket& socket, HttpConnection& connection, Visit& visit) {
     do {
+      if (visit.then) visit.response = guard(std::exchange(visit.then, {})(), *visit.request, true);
       if (!visit.response && !take_request(socket, connection, visit)) return {};
       HttpResponse response = std::exchange(visit.response, std::nullopt).value();
+      if (response.await) {
+        visit.then = std::move(response.then);
+        return {.await = std::move(response.await)};
+      }
       if (response.deferred) {
         return {.await = [&visit, deferred = std::move(response.deferred)](const auto& resume) {
           deferred([&visit, resume](HttpResponse real) {

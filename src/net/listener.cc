@@ -25,6 +25,9 @@ constexpr size_t kPlacelessMax = 256;
 constexpr size_t kAcceptsAtOnce = 256;
 constexpr size_t kLingeringMax = 64;
 constexpr Duration kLinger = 250ms;
+constexpr Duration kIdleLife = 20s;
+// A step of a short statement takes up to 0.1 ms (journal/reading-at-points.md).
+constexpr Duration kBrisk = 1ms;
 constexpr Duration kSweepEvery = 1s;
 // In which a client can still be told that its token has ended.
 constexpr Duration kGrace = 10s;
@@ -60,6 +63,7 @@ struct Listener::State {
       return state.claim(*this, name, std::move(while_true));
     }
     bool is_held() const override { return has_place; }
+    bool is_in_crowd() const override { return state.attended > kLingeringMax; }
 
     State& state;
     const int descriptor;
@@ -89,7 +93,7 @@ struct Listener::State {
   std::map<std::string, size_t> places_by_token;
   std::atomic<size_t> attended = 0;  // those that are not parked
   std::atomic<bool> closing = false;
-  LanePool threads{};
+  LanePool threads{kIdleLife, kBrisk};
 
   void watch() {
     pthread_setname_np(pthread_self(), "listener");

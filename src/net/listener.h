@@ -29,6 +29,8 @@ class Place {
   virtual bool claim(const std::string& token, std::function<bool()> lasts) = 0;
   // A connection without one should be closed after its first answer.
   virtual bool is_held() const = 0;
+  // Whether so many connections are being served that they take turns on the threads.
+  virtual bool is_in_crowd() const = 0;
 
  protected:
   ~Place() = default;

@@ -4,12 +4,13 @@
 
 namespace weir {
 
+// Waits for something without a thread: it calls `resume` then, once and from any thread.
+using Await = std::function<void(std::function<void()> resume)>;
+
 // What becomes of a connection that has been served.
 struct Served {
   bool stays_open = false;
-  // If set, it is next served when this calls `resume`, once and from any thread, whatever its
-  // input.
-  std::function<void(std::function<void()> resume)> await;
+  Await await;  // if set, it is next served after that, whatever its input
 };
 
 // Serves a connection that has input, or has ended. It may block, and must leave no request in a

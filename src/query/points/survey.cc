@@ -1,7 +1,5 @@
 #include "query/points/survey.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <condition_variable>
 
 #include "query/delivery.h"
@@ -36,10 +34,11 @@ std::vector<uint32_t> indexes_of(const std::vector<std::string>& names,
 }  // namespace
 
 // One try at each chain that is due. A courier may end its errand after the statement has left.
-struct Surveys::Round {
+struct Survey::Round {
   // The chains that one holder is asked for.
   struct Errand {
-    std::string_view url;
+    const std::string* url = nullptr;
+    Visit visit;  // until it is sent
     std::vector<Due> chains;
     bool is_done = false;
     std::optional<SurveyFinds> finds;  // nothing if the holder has failed
@@ -56,8 +55,9 @@ struct Surveys::Round {
     if (std::exchange(errand.is_done, true)) return;
     errand.finds = std::move(finds);
     if (++finished < errands.size()) return;
+    const std::function<void()> then = std::exchange(resume, nullptr);
     lock.unlock();
-    ended.notify_one();
+    then ? then() : ended.notify_one();
   }
 
   // Once it has ended. Gives the chains that another replica may yet read.
@@ -83,6 +83,8 @@ struct Surveys::Round {
   std::condition_variable ended;
   std::vector<Errand> errands;
   size_t finished = 0;
+  std::optional<size_t> own;  // the errand at this node
+  std::function<void()> resume;
 };
 
 Surveys::Surveys(Holders& holders, std::string own_url)
@@ -105,55 +107,69 @@ PointsPtr Surveys::lent(uint64_t number) {
   return found == lent_.end() ? nullptr : found->second.lock();
 }
 
-Result<SurveyAnswer> Surveys::ask(const PointsPtr& points, const SurveyQuestion& question,
-                                  absl::FunctionRef<Status()> may_go_on) {
-  SurveyAnswer answer;
-  SurveyFinds& finds = answer.finds;
-  for (std::vector<Due> due = pick(points, question, answer); !due.empty();) {
-    const std::shared_ptr<Round> round = begin_round(*points, question, std::move(due), finds);
-    WEIR_TRY(await(*round, may_go_on));
-    due = round->add_to(finds);
+Survey::Survey(Surveys& all, PointsPtr points, SurveyQuestion question, Couriers::Carrier carrier)
+    : all_(all), points_(std::move(points)), question_(std::move(question)) {
+  begin_round(pick(), carrier);
+}
+
+bool Survey::only_waits() const { return !round_->own && !round_->errands.empty(); }
+
+void Survey::after_wait(std::function<void()> resume) {
+  std::unique_lock lock(round_->mutex);
+  if (round_->finished < round_->errands.size()) return round_->resume.swap(resume);
+  lock.unlock();
+  resume();
+}
+
+Result<SurveyAnswer> Survey::finish(absl::FunctionRef<Status()> may_go_on) {
+  SurveyFinds& finds = answer_.finds;
+  while (true) {
+    if (round_->own) visit_own_node();
+    WEIR_TRY(await_round(may_go_on));
+    std::vector<Due> again = round_->add_to(finds);
+    if (again.empty()) break;
+    begin_round(std::move(again), Couriers::Carrier::caller);
   }
   std::ranges::sort(finds.pins, {}, &PinsReply::Pin::source);
   std::ranges::sort(finds.left);
   std::ranges::sort(finds.unread);
-  std::erase_if(answer.troubled, [&](const TroubledSource& one) {
+  std::erase_if(answer_.troubled, [&](const TroubledSource& one) {
     return std::ranges::binary_search(finds.pins, one.source, {}, &PinsReply::Pin::source) ||
            std::ranges::binary_search(finds.left, one.source) ||
            std::ranges::binary_search(finds.unread, one.source);
   });
-  return answer;
+  return std::move(answer_);
 }
 
 // Apart from an outlook that is new, its time goes by the chains that it picks.
-auto Surveys::pick(const PointsPtr& points, const SurveyQuestion& question, SurveyAnswer& answer)
-    -> std::vector<Due> {
-  const std::vector<SourceLocation>& sources = *points->sources;
+auto Survey::pick() -> std::vector<Due> {
+  const std::vector<SourceLocation>& sources = *points_->sources;
   std::vector<uint32_t> picked;
-  if (question.names_sources) {
-    picked = indexes_of(question.sources.value(), sources);
+  if (question_.names_sources) {
+    picked = indexes_of(question_.sources.value(), sources);
   } else {
     const auto is_unwanted = [&](uint32_t source) {
-      return question.sources &&
-             !std::ranges::binary_search(*question.sources, sources[source].source);
+      return question_.sources &&
+             !std::ranges::binary_search(*question_.sources, sources[source].source);
     };
-    picked = picker_.pick(*picker_.look_at(points), question.statement.names.value().match);
+    picked =
+        all_.picker_.pick(*all_.picker_.look_at(points_), question_.statement.names.value().match);
     std::erase_if(picked, is_unwanted);
-    for (const TroubledSource& troubled : points->troubled) {
+    for (const TroubledSource& troubled : points_->troubled) {
       if (is_unwanted(troubled.source)) continue;
-      answer.troubled.push_back(troubled);
-      if (may_refuse(troubled.trouble.status, question.statement)) {
-        answer.finds.left.push_back(troubled.source);
+      answer_.troubled.push_back(troubled);
+      if (may_refuse(troubled.trouble.status, question_.statement)) {
+        answer_.finds.left.push_back(troubled.source);
         std::erase(picked, troubled.source);
       }
     }
   }
   std::vector<Due> due;
   for (const uint32_t source : picked) {
-    if (!question.statement.early_scan) {
-      answer.finds.left.push_back(source);
-    } else if (points->shown[source].standing != board::Standing::shown) {
-      answer.finds.unread.push_back(source);
+    if (!question_.statement.early_scan) {
+      answer_.finds.left.push_back(source);
+    } else if (points_->shown[source].standing != board::Standing::shown) {
+      answer_.finds.unread.push_back(source);
     } else {
       due.push_back({source});
     }
@@ -162,16 +178,16 @@ auto Surveys::pick(const PointsPtr& points, const SurveyQuestion& question, Surv
 }
 
 // This node's own replica needs no message. The others come in the order that all nodes share.
-const ReplicaAddress* Surveys::next_holder(const SourceLocation& location, bool prefers_own,
-                                           Due& due) {
-  const std::vector<ReplicaAddress>& replicas = location.replicas;
+const ReplicaAddress* Survey::next_holder(bool prefers_own, Due& due) {
+  const std::vector<ReplicaAddress>& replicas = (*points_->sources)[due.source].replicas;
   std::optional<std::tuple<bool, bool, size_t>> best;
   for (size_t index = 0; index < replicas.size(); ++index) {
     const ReplicaAddress& replica = replicas[index];
     if ((due.tried >> index & 1) != 0 || replica.fitness == Fitness::down) continue;
-    const bool is_near = prefers_own && replica.fitness == Fitness::best && replica.url == own_url_;
+    const bool is_near =
+        prefers_own && replica.fitness == Fitness::best && replica.url == all_.own_url_;
     if (best && *best < std::tuple(false, !is_near, index)) continue;
-    const std::tuple rank(couriers_.is_failing(replica.url), !is_near, index);
+    const std::tuple rank(all_.couriers_.is_failing(replica.url), !is_near, index);
     if (!best || rank < *best) best = rank;
   }
   if (!best) return nullptr;
@@ -179,63 +195,58 @@ const ReplicaAddress* Surveys::next_holder(const SourceLocation& location, bool 
   return &replicas[std::get<2>(*best)];
 }
 
-auto Surveys::begin_round(const Points& points, const SurveyQuestion& question,
-                          std::vector<Due> all, SurveyFinds& finds) -> std::shared_ptr<Round> {
-  const auto round = std::make_shared<Round>();
-  std::vector<Round::Errand>& errands = round->errands;
-  std::vector<std::pair<const std::string*, Visit>> visits;
-  for (Due& due : all) {
-    const SourceLocation& location = (*points.sources)[due.source];
-    const ReplicaAddress* holder = next_holder(location, all.size() <= kNearChainsMax, due);
+void Survey::begin_round(std::vector<Due> chains, Couriers::Carrier carrier) {
+  round_ = std::make_shared<Round>();
+  std::vector<Round::Errand>& errands = round_->errands;
+  for (Due& due : chains) {
+    const ReplicaAddress* holder = next_holder(chains.size() <= kNearChainsMax, due);
     if (holder == nullptr) {
-      finds.unread.push_back(due.source);
+      answer_.finds.unread.push_back(due.source);
       continue;
     }
-    const size_t index =
-        std::ranges::find(errands, holder->url, &Round::Errand::url) - errands.begin();
+    const auto url_of = [](const Round::Errand& one) -> const std::string& { return *one.url; };
+    const size_t index = std::ranges::find(errands, holder->url, url_of) - errands.begin();
     if (index == errands.size()) {
-      errands.push_back({holder->url});
-      visits.emplace_back(&holder->url, Visit{question.statement, {}, question.names_sources});
+      errands.push_back({&holder->url, {question_.statement, {}, question_.names_sources}});
+      if (holder->url == all_.own_url_) round_->own = index;
     }
     errands[index].chains.push_back(due);
-    visits[index].second.chains.push_back({location.source, points.shown[due.source]});
+    errands[index].visit.chains.push_back(
+        {(*points_->sources)[due.source].source, points_->shown[due.source]});
   }
-  // This thread takes one errand itself, which saves waking a courier, and being woken by it.
-  const size_t own = std::ranges::find(errands, own_url_, &Round::Errand::url) - errands.begin();
-  const auto send = [&](size_t index, Couriers::Carrier carrier) {
-    couriers_.send(*visits[index].first, std::move(visits[index].second), carrier,
-                   [round, &errand = errands[index]](std::optional<SurveyFinds> found) {
-                     round->finish(errand, std::move(found));
-                   });
-  };
+  // A caller that would only wait may as well carry one, which saves waking a courier.
   for (size_t index = 0; index < errands.size(); ++index) {
-    const bool is_last = own == errands.size() && index + 1 == errands.size();
-    if (index != own) send(index, is_last ? Couriers::Carrier::caller : Couriers::Carrier::courier);
+    const bool is_callers = !round_->own && index + 1 == errands.size();
+    if (index != round_->own) send(index, is_callers ? carrier : Couriers::Carrier::courier);
   }
-  if (own == errands.size()) return round;
-  if (std::optional<SurveyFinds> found = try_on_this_thread(visits[own].second)) {
-    round->finish(errands[own], std::move(found));
-  } else {
-    send(own, Couriers::Carrier::courier);
-  }
-  return round;
 }
 
-std::optional<SurveyFinds> Surveys::try_on_this_thread(const Visit& visit) {
-  const absl::Cleanup leave = [this] { --scanning_; };
-  if (++scanning_ > kOwnScansMax) return {};
-  return holders_.visit_in_memory(visit);
+void Survey::send(size_t errand, Couriers::Carrier carrier) {
+  Round::Errand& sent = round_->errands[errand];
+  all_.couriers_.send(*sent.url, std::move(sent.visit), carrier,
+                      [round = round_, &sent](std::optional<SurveyFinds> finds) {
+                        round->finish(sent, std::move(finds));
+                      });
 }
 
-Status Surveys::await(Round& round, absl::FunctionRef<Status()> may_go_on) {
+void Survey::visit_own_node() {
+  Round::Errand& errand = round_->errands[round_->own.value()];
+  std::optional<SurveyFinds> finds;
+  if (++all_.scanning_ <= kOwnScansMax) finds = all_.holders_.visit_in_memory(errand.visit);
+  --all_.scanning_;
+  if (finds) return round_->finish(errand, std::move(finds));
+  send(round_->own.value(), Couriers::Carrier::courier);
+}
+
+Status Survey::await_round(absl::FunctionRef<Status()> may_go_on) {
+  Round& round = *round_;
   const auto has_ended = [&] { return round.finished == round.errands.size(); };
   std::unique_lock lock(round.mutex);
   while (!round.ended.wait_for(lock, kPollInterval, has_ended)) {
     lock.unlock();
     WEIR_TRY(may_go_on());
-    const auto own = std::ranges::find(round.errands, own_url_, &Round::Errand::url);
-    if (own != round.errands.end() && couriers_.busy_for(own_url_) >= Couriers::kHangsAfter)
-      round.finish(*own, std::nullopt);
+    if (round.own && all_.couriers_.busy_for(all_.own_url_) >= Couriers::kHangsAfter)
+      round.finish(round.errands[*round.own], std::nullopt);
     lock.lock();
   }
   return ok();

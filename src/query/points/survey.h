@@ -26,36 +26,18 @@ struct SurveyQuestion {
   bool names_sources = false;  // each of them then gives a pin, even one without a match
 };
 
-// Thread-safe.
+// What a node's surveys share. Thread-safe.
 class Surveys {
  public:
   // No pulse tells of a scan at `own_url` that hangs, so that one is given up by the clock.
   Surveys(Holders& holders, std::string own_url);
-
-  // Blocks, and meanwhile asks `may_go_on` now and then, whose error is the only one. A chain is
-  // `unread` once each replica that is up has failed it, this node's own first.
-  Result<SurveyAnswer> ask(const PointsPtr& points, const SurveyQuestion& question,
-                           absl::FunctionRef<Status()> may_go_on);
 
   // A number by which a worker names its statement's points, for as long as the caller holds them.
   uint64_t lend(const PointsPtr& points);
   PointsPtr lent(uint64_t number);
 
  private:
-  // A chain that is yet to be read.
-  struct Due {
-    uint32_t source = 0;
-    uint32_t tried = 0;  // a bit for each of its replicas
-  };
-  struct Round;
-
-  std::vector<Due> pick(const PointsPtr& points, const SurveyQuestion& question,
-                        SurveyAnswer& answer);
-  const ReplicaAddress* next_holder(const SourceLocation& location, bool prefers_own, Due& due);
-  std::shared_ptr<Round> begin_round(const Points& points, const SurveyQuestion& question,
-                                     std::vector<Due> all, SurveyFinds& finds);
-  std::optional<SurveyFinds> try_on_this_thread(const Visit& visit);
-  Status await(Round& round, absl::FunctionRef<Status()> may_go_on);
+  friend class Survey;
 
   Holders& holders_;
   const std::string own_url_;
@@ -65,6 +47,45 @@ class Surveys {
   uint64_t last_lent_ = 0;
   ChainPicker picker_;
   Couriers couriers_;
+};
+
+// One statement's. One thread uses it at a time.
+class Survey {
+ public:
+  // Picks the chains, and sends the statement to the other nodes that are to read them. It blocks
+  // only if the caller is to carry it.
+  Survey(Surveys& all, PointsPtr points, SurveyQuestion question,
+         Couriers::Carrier carrier = Couriers::Carrier::caller);
+
+  // Whether `finish` would at first do nothing but wait for other nodes.
+  bool only_waits() const;
+  // If so, this runs `resume` once they have answered or failed, on any thread.
+  void after_wait(std::function<void()> resume);
+
+  // Blocks, and meanwhile asks `may_go_on` now and then, whose error is the only one. A chain is
+  // `unread` once each replica that is up has failed it, this node's own first.
+  Result<SurveyAnswer> finish(absl::FunctionRef<Status()> may_go_on);
+
+ private:
+  // A chain that is yet to be read.
+  struct Due {
+    uint32_t source = 0;
+    uint32_t tried = 0;  // a bit for each of its replicas
+  };
+  struct Round;
+
+  std::vector<Due> pick();
+  const ReplicaAddress* next_holder(bool prefers_own, Due& due);
+  void begin_round(std::vector<Due> chains, Couriers::Carrier carrier);
+  void send(size_t errand, Couriers::Carrier carrier);
+  void visit_own_node();
+  Status await_round(absl::FunctionRef<Status()> may_go_on);
+
+  Surveys& all_;
+  const PointsPtr points_;
+  const SurveyQuestion question_;
+  SurveyAnswer answer_;
+  std::shared_ptr<Round> round_;
 };
 
 }  // namespace weir

@@ -49,8 +49,8 @@ struct SurveyTest : testing::Test {
          .is_only_scan = true},
         std::move(sources),
         names_sources};
-    return must(
-        asker.surveys().ask(std::make_shared<const Points>(points), question, [] { return ok(); }));
+    Survey survey(asker.surveys(), std::make_shared<const Points>(points), question);
+    return must(survey.finish([] { return ok(); }));
   }
 
   // On a busy machine any chain may be left now and then.

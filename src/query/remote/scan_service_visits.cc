@@ -157,7 +157,7 @@ Result<std::string> ScanService::answer(JoinSurveyRequest& request, Connection& 
     return connection.socket.peer_hung_up() ? unavailable("the worker has left") : ok();
   };
   const SurveyQuestion question{std::move(request.statement), std::move(request.sources)};
-  WEIR_ASSIGN(SurveyAnswer found, surveys_.ask(points, question, may_go_on));
+  WEIR_ASSIGN(SurveyAnswer found, Survey(surveys_, points, question).finish(may_go_on));
   if (question.sources) renumber(*points->sources, *question.sources, found);
   return tagged::encode(found);
 }

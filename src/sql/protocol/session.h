@@ -12,6 +12,7 @@
 #include "base/status.h"
 #include "base/time.h"
 #include "net/caller.h"
+#include "net/on_input.h"
 #include "sql/protocol/allowance.h"
 #include "sql/protocol/batch.h"
 
@@ -100,6 +101,10 @@ class Session {
   // be fewer than the statement has. Those that stay unknown are taken as text to find the columns.
   virtual Result<Description> describe(SqlRequest request) = 0;
 
+  // Optional, for a client that would rather wait without a thread. It does what it can of a small
+  // statement, and gives what that waits for. Call it again after each wait, until it gives
+  // nothing, and then `execute` the same request.
+  virtual Await get_ahead(const SqlRequest& request) = 0;
   // Returns once the columns are known. Every statement pins its own snapshots.
   virtual Result<std::unique_ptr<Cursor>> execute(SqlRequest request) = 0;
 };

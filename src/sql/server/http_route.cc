@@ -17,6 +17,7 @@ constexpr size_t kPieceBytes = size_t{256} << 10;
 
 struct Answer {
   std::unique_ptr<Session> session;
+  SqlRequest asked;
   std::unique_ptr<Cursor> cursor;
   std::unique_ptr<ResultFormat> format;
   // For what the format holds, and for an end that is larger than the cursor has charged for.
@@ -101,7 +102,11 @@ Status check_spelling_of_zone(const HttpRequest& request) {
   return ok();
 }
 
-Result<HttpResponse> respond(SqlEngine& engine, const HttpRequest& request) {
+HttpResponse or_error(Result<HttpResponse> response) {
+  return response.ok() ? *std::move(response) : error_response(response.status());
+}
+
+Result<std::shared_ptr<Answer>> open_answer(SqlEngine& engine, HttpRequest& request) {
   WEIR_TRY(check_spelling_of_zone(request));
   auto answer = std::make_shared<Answer>(Answer{.session = engine.open_session(request.caller())});
   WEIR_ASSIGN(answer->format, format_of(request));
@@ -116,7 +121,17 @@ Result<HttpResponse> respond(SqlEngine& engine, const HttpRequest& request) {
     if (!std::ranges::all_of(zone, absl::ascii_isascii)) return invalid("a zone's name is ASCII");
     WEIR_TRY(answer->session->set_time_zone(zone));
   }
-  WEIR_ASSIGN(answer->cursor, answer->session->execute({request.body, parameters_of(request)}));
+  answer->asked = {std::move(request.body), parameters_of(request)};
+  return answer;
+}
+
+Result<HttpResponse> respond(const std::shared_ptr<Answer>& answer, const HttpRequest& request) {
+  // Among few, it is cheaper to keep the thread.
+  if (Await await = request.is_in_crowd ? answer->session->get_ahead(answer->asked) : nullptr) {
+    return HttpResponse{.await = std::move(await),
+                        .then = [answer, &request] { return or_error(respond(answer, request)); }};
+  }
+  WEIR_ASSIGN(answer->cursor, answer->session->execute(std::move(answer->asked)));
 
   HttpResponse response{.content_type = answer->format->content_type()};
   answer->format->begin(answer->cursor->columns(), response.body);
@@ -141,8 +156,8 @@ Result<HttpResponse> respond(SqlEngine& engine, const HttpRequest& request) {
 
 void mount_sql_route(HttpServer& http, SqlEngine& engine) {
   const auto handle = [&engine](HttpRequest& request) {
-    Result<HttpResponse> response = respond(engine, request);
-    return response.ok() ? *std::move(response) : error_response(response.status());
+    const Result<std::shared_ptr<Answer>> answer = open_answer(engine, request);
+    return or_error(answer.ok() ? respond(*answer, request) : answer.status());
   };
   http.route("POST", "/sql", Role::read_in_scope, handle, kStatementBytesMax);
 }

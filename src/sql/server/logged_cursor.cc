@@ -1,7 +1,5 @@
 #include "sql/server/logged_cursor.h"
 
-#include "node/access_log.h"
-
 namespace weir {
 namespace {
 
@@ -16,14 +14,13 @@ std::string spell_parameters(const SqlRequest& request) {
 
 class LoggedCursor final : public Cursor {
  public:
-  LoggedCursor(AccessLog& log, const Caller& caller, const SqlRequest& request)
-      : entry_(log, caller, request.statement, spell_parameters(request)) {}
+  explicit LoggedCursor(LogEntry entry) : entry_(std::move(entry)) {}
 
   Status begin(absl::FunctionRef<Result<std::unique_ptr<Cursor>>()> open) {
     Result<std::unique_ptr<Cursor>> opened =
-        entry_.check_is_shown().ok() ? open() : entry_.check_is_shown();
-    entry_.await_noted();
-    if (!opened.ok()) entry_.end(opened.status());
+        entry_->check_is_shown().ok() ? open() : entry_->check_is_shown();
+    entry_->await_noted();
+    if (!opened.ok()) entry_->end(opened.status());
     WEIR_ASSIGN(cursor_, std::move(opened));
     return ok();
   }
@@ -31,9 +28,9 @@ class LoggedCursor final : public Cursor {
   Result<const Batch*> next() override {
     Result<const Batch*> batch = cursor_->next();
     if (batch.value_or(nullptr) != nullptr) {
-      entry_.count((*batch)->rows);
+      entry_->count((*batch)->rows);
     } else {
-      entry_.end(batch.status());
+      entry_->end(batch.status());
     }
     return batch;
   }
@@ -44,17 +41,21 @@ class LoggedCursor final : public Cursor {
   const std::vector<std::string>& notices() const override { return cursor_->notices(); }
 
  private:
-  AccessLog::Statement entry_;
+  LogEntry entry_;
   std::unique_ptr<Cursor> cursor_;
 };
 
 }  // namespace
 
+LogEntry begin_entry(AccessLog& log, const Caller& caller, const SqlRequest& request) {
+  return std::make_unique<AccessLog::Statement>(log, caller, request.statement,
+                                                spell_parameters(request));
+}
+
 Result<std::unique_ptr<Cursor>> open_logged(
-    AccessLog& log, const Caller& caller, SqlRequest request,
-    absl::FunctionRef<Result<std::unique_ptr<Cursor>>(SqlRequest)> open) {
-  auto cursor = std::make_unique<LoggedCursor>(log, caller, request);
-  WEIR_TRY(cursor->begin([&] { return open(std::move(request)); }));
+    LogEntry entry, absl::FunctionRef<Result<std::unique_ptr<Cursor>>()> open) {
+  auto cursor = std::make_unique<LoggedCursor>(std::move(entry));
+  WEIR_TRY(cursor->begin(open));
   return cursor;
 }
 

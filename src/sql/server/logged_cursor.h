@@ -2,16 +2,19 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "node/access_log.h"
 #include "sql/protocol/session.h"
 
 namespace weir {
 
-class AccessLog;
+using LogEntry = std::unique_ptr<AccessLog::Statement>;
 
-// Calls `open`, and logs the statement once it has ended in any way. `caller` must outlive the
-// cursor.
+// `caller` must outlive it.
+LogEntry begin_entry(AccessLog& log, const Caller& caller, const SqlRequest& request);
+
+// The cursor that `open` gives, which ends the entry as it ends. A statement that the log cannot
+// show is not opened.
 Result<std::unique_ptr<Cursor>> open_logged(
-    AccessLog& log, const Caller& caller, SqlRequest request,
-    absl::FunctionRef<Result<std::unique_ptr<Cursor>>(SqlRequest)> open);
+    LogEntry entry, absl::FunctionRef<Result<std::unique_ptr<Cursor>>()> open);
 
 }  // namespace weir

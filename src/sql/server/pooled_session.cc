@@ -1,5 +1,7 @@
 #include "sql/server/pooled_session.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <list>
 #include <thread>
 
@@ -31,16 +33,25 @@ class PooledSession final : public Session {
   }
   Allowance& allowance() override { return allowance_; }
   Result<Description> describe(SqlRequest request) override;
+  Await get_ahead(const SqlRequest& asked) override;
   Result<std::unique_ptr<Cursor>> execute(SqlRequest asked) override;
 
  private:
   friend class Exchange;
   friend class WorkerCursor;
 
+  // A statement that is yet to be executed.
+  struct Begun {
+    LogEntry entry;
+    std::optional<SmallStatement> small;
+    std::unique_ptr<SmallStatements::Run> run;  // of `small`, unless a worker must answer it
+  };
+
+  Begun& begin(const SqlRequest& asked);
   WorkerRequest for_worker(WorkerRequest::Verb verb, SqlRequest request) const;
   Result<std::string> ask_worker(const WorkerRequest& request);
   Locations give_points(const PointsPtr& points, WorkerRequest& request) const;
-  Result<std::unique_ptr<Cursor>> open_cursor(SqlRequest asked);
+  Result<std::unique_ptr<Cursor>> open_cursor(Begun& begun, SqlRequest asked);
 
   SessionCommons& commons_;
   Allowance allowance_;
@@ -49,6 +60,7 @@ class PooledSession final : public Session {
   std::string time_zone_ = "UTC";
   std::function<Status()> may_go_on_ = [] { return ok(); };
   std::function<void()> hang_up_ = [] {};
+  std::optional<Begun> begun_;
 };
 
 // One request to a worker, which it holds until the answer has ended.
@@ -283,18 +295,32 @@ Result<Description> PooledSession::describe(SqlRequest request) {
   return tagged::decode<Description>(answer);
 }
 
-Result<std::unique_ptr<Cursor>> PooledSession::execute(SqlRequest asked) {
-  return open_logged(commons_.log, caller_, std::move(asked),
-                     [this](SqlRequest request) { return open_cursor(std::move(request)); });
-}
-
-Result<std::unique_ptr<Cursor>> PooledSession::open_cursor(SqlRequest asked) {
+auto PooledSession::begin(const SqlRequest& asked) -> Begun& {
+  if (begun_) return *begun_;
   // To the microsecond, as a worker has it.
   const auto now = std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now());
   const int64_t now_ns = Duration(now.time_since_epoch()).count();
-  const std::optional<SmallStatement> small = read_small_statement(asked, time_zone_, now_ns);
-  if (small) {
-    WEIR_ASSIGN(auto answer, commons_.small.answer(*small, now_ns, caller_.scope, may_go_on_));
+  Begun& begun = begun_.emplace(begin_entry(commons_.log, caller_, asked));
+  if (begun.entry->check_is_shown().ok())
+    begun.small = read_small_statement(asked, time_zone_, now_ns);
+  if (begun.small) begun.run = commons_.small.begin(*begun.small, now_ns, caller_.scope);
+  return begun;
+}
+
+Await PooledSession::get_ahead(const SqlRequest& asked) {
+  const Begun& begun = begin(asked);
+  return begun.run ? begun.run->get_ahead() : nullptr;
+}
+
+Result<std::unique_ptr<Cursor>> PooledSession::execute(SqlRequest asked) {
+  Begun& begun = begin(asked);
+  const absl::Cleanup forget = [this] { begun_.reset(); };
+  return open_logged(std::move(begun.entry), [&] { return open_cursor(begun, std::move(asked)); });
+}
+
+Result<std::unique_ptr<Cursor>> PooledSession::open_cursor(Begun& begun, SqlRequest asked) {
+  if (begun.run) {
+    WEIR_ASSIGN(auto answer, begun.run->finish(may_go_on_));
     auto cursor =
         answer ? open_small_cursor(*std::move(answer), rows_allowance_, commons_.pool, hang_up_)
                : nullptr;
@@ -302,7 +328,7 @@ Result<std::unique_ptr<Cursor>> PooledSession::open_cursor(SqlRequest asked) {
   }
   auto cursor = std::make_unique<WorkerCursor>(*this);
   WEIR_TRY(cursor->open(for_worker(WorkerRequest::Verb::execute, std::move(asked))));
-  if (small) commons_.small.admit(*small, cursor->columns());
+  if (begun.small) commons_.small.admit(*begun.small, cursor->columns());
   return cursor;
 }
 

@@ -61,30 +61,55 @@ void SmallStatements::admit(const SmallStatement& statement,
   outlines_.emplace(statement.outline, new Outline{columns});
 }
 
-Result<std::optional<SmallAnswer>> SmallStatements::answer(const SmallStatement& statement,
-                                                           int64_t now_ns, const TokenScope& scope,
-                                                           absl::FunctionRef<Status()> may_go_on) {
-  const std::shared_ptr<Outline> outline = find(statement.outline);
-  if (outline == nullptr) return std::nullopt;
+auto SmallStatements::begin(const SmallStatement& statement, int64_t now_ns,
+                            const TokenScope& scope) -> std::unique_ptr<Run> {
+  std::shared_ptr<Outline> outline = find(statement.outline);
+  if (outline == nullptr) return nullptr;
   if (outline->to_skip > 0) {
     --outline->to_skip;
-    return std::nullopt;
+    return nullptr;
   }
-  WEIR_ASSIGN(const PointsPtr points, confirm_points(sources_));
-  const SurveyQuestion question =
-      question_for(statement, now_ns, scope, sensors_of(*points->sources));
-  WEIR_ASSIGN(const SurveyAnswer surveyed, surveys_.ask(points, question, may_go_on));
+  return std::unique_ptr<Run>(new Run(*this, std::move(outline), statement, now_ns, scope));
+}
+
+Survey& SmallStatements::Run::begin_survey(Couriers::Carrier carrier) {
+  const PointsPtr& points = points_.value().value();
+  return survey_.emplace(all_.surveys_, points,
+                         question_for(statement_, now_ns_, scope_, sensors_of(*points->sources)),
+                         carrier);
+}
+
+Await SmallStatements::Run::get_ahead() {
+  if (!points_) {
+    return [this](std::function<void()> resume) {
+      all_.sources_.confirm_points([this, resume = std::move(resume)](Result<PointsPtr> points) {
+        points_ = std::move(points);
+        resume();
+      });
+    };
+  }
+  if (survey_ || !points_->ok() || !begin_survey(Couriers::Carrier::courier).only_waits())
+    return nullptr;
+  return [this](std::function<void()> resume) { survey_.value().after_wait(std::move(resume)); };
+}
+
+Result<std::optional<SmallAnswer>> SmallStatements::Run::finish(
+    absl::FunctionRef<Status()> may_go_on) {
+  if (!points_) points_ = confirm_points(all_.sources_);
+  WEIR_ASSIGN(const PointsPtr points, *points_);
+  Survey& survey = survey_ ? *survey_ : begin_survey(Couriers::Carrier::caller);
+  WEIR_ASSIGN(const SurveyAnswer surveyed, survey.finish(may_go_on));
   if (!surveyed.finds.unread.empty()) return std::nullopt;
-  Result<SmallAnswer> answer = put_together(*points, surveyed, statement);
+  Result<SmallAnswer> answer = all_.put_together(*points, surveyed, statement_);
   if (!answer.ok()) {
-    const int misses = outline->misses;
-    outline->to_skip = (1 << misses) - 1;
-    outline->misses = std::min(misses + 1, kMissesMax);
+    const int misses = outline_->misses;
+    outline_->to_skip = (1 << misses) - 1;
+    outline_->misses = std::min(misses + 1, kMissesMax);
     return std::nullopt;
   }
-  if (outline->misses > 0) outline->misses = 0;
-  answer->columns = {outline, &outline->columns};
-  ++answered_;
+  if (outline_->misses > 0) outline_->misses = 0;
+  answer->columns = {outline_, &outline_->columns};
+  ++all_.answered_;
   return *std::move(answer);
 }
 

@@ -9,6 +9,7 @@
 
 #include <shared_mutex>
 
+#include "net/on_input.h"
 #include "query/points/survey.h"
 #include "sql/protocol/worker_protocol.h"
 #include "sql/small/small_statement.h"
@@ -23,14 +24,45 @@ struct SmallAnswer {
 
 // Thread-safe.
 class SmallStatements {
+  struct Outline;
+
  public:
+  // One statement's way to its answer. One thread uses it at a time.
+  class Run {
+   public:
+    // As Session::get_ahead. The run must outlive each wait.
+    Await get_ahead();
+    // Blocks. Nothing if a worker must answer it. An error is that of `may_go_on`, or says that
+    // this node can answer no statement just now.
+    Result<std::optional<SmallAnswer>> finish(absl::FunctionRef<Status()> may_go_on);
+
+   private:
+    friend class SmallStatements;
+
+    Run(SmallStatements& all, std::shared_ptr<Outline> outline, const SmallStatement& statement,
+        int64_t now_ns, const TokenScope& scope)
+        : all_(all),
+          outline_(std::move(outline)),
+          statement_(statement),
+          now_ns_(now_ns),
+          scope_(scope) {}
+
+    Survey& begin_survey(Couriers::Carrier carrier);
+
+    SmallStatements& all_;
+    const std::shared_ptr<Outline> outline_;
+    const SmallStatement& statement_;
+    const int64_t now_ns_;
+    const TokenScope& scope_;
+    std::optional<Result<PointsPtr>> points_;
+    std::optional<Survey> survey_;
+  };
+
   SmallStatements(Surveys& surveys, Sources& sources) : surveys_(surveys), sources_(sources) {}
 
-  // Blocks. Nothing if a worker must answer it. An error is that of `may_go_on`, or says that this
-  // node can answer no statement just now.
-  Result<std::optional<SmallAnswer>> answer(const SmallStatement& statement, int64_t now_ns,
-                                            const TokenScope& scope,
-                                            absl::FunctionRef<Status()> may_go_on);
+  // Null if a worker must answer it. `statement` and `scope` must outlive the run.
+  std::unique_ptr<Run> begin(const SmallStatement& statement, int64_t now_ns,
+                             const TokenScope& scope);
   // A worker has begun to answer it, with these columns.
   void admit(const SmallStatement& statement, const std::vector<ColumnInfo>& columns);
 
