@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import http.client
 import os
 import random
 import re
@@ -192,7 +193,17 @@ def test_a_chain_that_cannot_be_read_refuses_only_the_statements_that_need_it(st
         assert answer.status == 503 and "no replica can answer for s01" in answer.text
 
 
-def test_while_nodes_fail_no_read_goes_back_or_misses_a_new_series(start_cluster):
+def crowd_in(node, stack):
+    """So many requests are under way that the next ones wait without a thread."""
+    for _ in range(70):
+        connection = http.client.HTTPConnection(urllib.parse.urlsplit(node.http).netloc)
+        stack.callback(connection.close)
+        headers = {"Authorization": f"Token {node.token}", "Content-Length": "1"}
+        connection.request("POST", "/sql", headers=headers)
+
+
+@pytest.mark.parametrize("crowded", [False, True])
+def test_while_nodes_fail_no_read_goes_back_or_misses_a_new_series(start_cluster, crowded):
     """Each write adds a series, and raises a counter in the same request."""
     cluster = start_cluster(substations=3)
     done, written, shown, lock = threading.Event(), [0] * 3, [0] * 3, threading.Lock()
@@ -233,7 +244,9 @@ def test_while_nodes_fail_no_read_goes_back_or_misses_a_new_series(start_cluster
 
         wait_until(lambda: has_gone_on() or any(task.done() for task in tasks), "answers")
 
-    with ThreadPoolExecutor(11) as pool:
+    with ThreadPoolExecutor(11) as pool, contextlib.ExitStack() as stack:
+        for node in cluster.office if crowded else []:
+            crowd_in(node, stack)
         tasks = [pool.submit(write, site) for site in range(3)]
         tasks += [pool.submit(read, seed) for seed in range(8)]
         try:

@@ -83,6 +83,29 @@ class Http : public testing::Test {
   uint16_t port = 0;
 };
 
+TEST(HttpAwait, AReadGoesOnAfterEachWaitUnlessItsTokenHasEndedMeanwhile) {
+  std::atomic<bool> revokes = false;
+  std::atomic<bool> is_revoked = false;
+  HttpServer server([&](const std::string&) {
+    return is_revoked ? std::nullopt : std::optional(Principal{"reader", Role::read});
+  });
+  const Await wait = [&](const std::function<void()>& resume) {
+    is_revoked = revokes.load();
+    resume();
+  };
+  server.route("GET", "/read", Role::read, [&](HttpRequest& request) {
+    const auto answer = [&request] { return HttpResponse{.body = request.path}; };
+    return HttpResponse{
+        .await = wait, .then = [&, answer] { return HttpResponse{.await = wait, .then = answer}; }};
+  });
+  const std::string url =
+      fmt::format("http://127.0.0.1:{}/read", *server.serve({.address = "127.0.0.1:0"}));
+  HttpClient client({.token = "r"});
+  EXPECT_EQ(client.call({.method = "GET", .url = url})->body, "/read");
+  revokes = true;
+  EXPECT_EQ(client.call({.method = "GET", .url = url})->status, 401);
+}
+
 TEST_F(Http, ABodyInPiecesArrivesWholeAndInOrder) {
   std::vector<SharedBytes> pieces;
   std::string whole;
