@@ -8,9 +8,14 @@ namespace {
 // The thread's own clock costs a system call, so it is read only after this long.
 constexpr Duration kUntimed = 1ms;
 constexpr Duration kWorkMax = 8ms;
-constexpr Duration kWaitMax = 250ms;  // as for a slow disk
+constexpr Duration kWorkForEachChain = 100us;  // besides, since a worker would need more
+constexpr Duration kWaitMax = 250ms;           // as for a slow disk
 
 }  // namespace
+
+VisitSink::VisitSink(uint32_t wanted_cells, size_t chains)
+    : wanted_cells_(wanted_cells),
+      work_max_(kWorkMax + kWorkForEachChain * static_cast<int64_t>(chains)) {}
 
 Status VisitSink::send(const Page& page) {
   rows_ += page.size();
@@ -27,7 +32,8 @@ Status VisitSink::pulse() {
   if (taken < kUntimed) return ok();
   const Duration work = thread_cpu_time();
   if (!work_before_) work_before_ = work;
-  return work - *work_before_ < kWorkMax && taken < kWaitMax ? ok() : too_large("the scan is long");
+  return work - *work_before_ < work_max_ && taken < kWaitMax ? ok()
+                                                              : too_large("the scan is long");
 }
 
 }  // namespace weir

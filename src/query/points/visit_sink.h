@@ -13,7 +13,7 @@ class VisitSink final : public PageSink {
  public:
   static constexpr size_t kRowsMax = 20'000;
 
-  explicit VisitSink(uint32_t wanted_cells) : wanted_cells_(wanted_cells) {}
+  VisitSink(uint32_t wanted_cells, size_t chains);
 
   Status send(const Page& page) override;
   Status pulse() override;
@@ -24,6 +24,7 @@ class VisitSink final : public PageSink {
 
  private:
   const uint32_t wanted_cells_;
+  const Duration work_max_;
   const Duration began_ = monotonic_now();
   std::optional<Duration> work_before_;
   size_t bytes_left_ = size_t{256} << 10;

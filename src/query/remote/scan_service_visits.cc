@@ -84,7 +84,7 @@ Result<std::optional<PinsReply::Pin>> ScanService::find_in(const std::string& so
 // Its scans send no pulses, which would lower the priority of a thread that many wait for.
 SurveyFinds ScanService::find_all(const Visit& visit, std::span<const KeptPins::Pin> pins) {
   SurveyFinds finds;
-  VisitSink sink(visit.statement.early_scan.value().wanted_cells);
+  VisitSink sink(visit.statement.early_scan.value().wanted_cells, pins.size());
   for (uint32_t index = 0; index < pins.size() && !ShortReads::has_refused(); ++index) {
     if (pins[index] == nullptr) {
       finds.unread.push_back(index);
