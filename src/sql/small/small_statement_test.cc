@@ -104,7 +104,9 @@ class SmallStatementsTest : public testing::Test {
   }
 
   std::optional<SmallAnswer> ask(const SmallStatement& statement) {
-    return must(small.answer(statement, kMayFirstNs, {}, [] { return ok(); }));
+    const TokenScope scope;
+    const auto begun = small.begin(statement, kMayFirstNs, scope);
+    return begun ? must(begun->finish([] { return ok(); })) : std::nullopt;
   }
 
   // As CSV without its heading.
