@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 #include <curl/curl.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include <array>
 #include <memory>
@@ -61,6 +63,13 @@ HeaderList headers_for(const HttpCall& call, const std::string& token) {
   return {list, curl_slist_free_all};
 }
 
+// Otherwise megabytes of an upload wait in the kernel, and its progress does not show.
+int keep_little_unsent(void* /*user*/, curl_socket_t socket, curlsocktype /*purpose*/) {
+  constexpr int kUnsentBytesMax = 128 << 10;
+  setsockopt(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentBytesMax, sizeof kUnsentBytesMax);
+  return CURL_SOCKOPT_OK;
+}
+
 void use_tls_files(CURL* curl, const TlsFiles& files) {
   if (!files.authority.empty()) {
     curl_easy_setopt(curl, CURLOPT_CAINFO, files.authority.c_str());
@@ -109,6 +118,7 @@ Result<HttpResponse> HttpClient::call(const HttpCall& call) {
   if (!call.signed_for.empty()) {
     curl_easy_setopt(curl_, CURLOPT_AWS_SIGV4, call.signed_for.c_str());
     curl_easy_setopt(curl_, CURLOPT_USERPWD, call.signing_key.c_str());
+    curl_easy_setopt(curl_, CURLOPT_SOCKOPTFUNCTION, keep_little_unsent);
   }
   if (call.file != nullptr) upload.emplace(curl_, *call.file, file_bytes);
   if (!call.pieces.empty()) upload.emplace(curl_, call.pieces);

@@ -16,8 +16,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kAnswerWithin = 8s;
-// The last megabytes of an upload wait in the kernel, unseen. A store may also take a while to join
-// the parts of one.
+// A store may take a while to sync an upload, or to join its parts.
 constexpr Duration kUploadAnswerWithin = 60s;
 constexpr size_t kLargeUploadBytes = 64 << 10;
 constexpr std::array<Duration, 6> kPauses = {0ms, 50ms, 300ms, 2s, 2s, 3s};
