@@ -1,6 +1,6 @@
 # The cold store, as buckets really behave
 
-Each fault was shown against MinIO by a script, which now passes.
+Each fault was shown against MinIO by a script, which now passes. That of the slow upload needed more time and a mended cap, as told below.
 
 | Fault | Change | What else was weighed |
 |---|---|---|
@@ -15,5 +15,18 @@ Each fault was shown against MinIO by a script, which now passes.
 A run of reads fetched four times its length ahead, whether or not the scan wanted that, and threads fetched the same bytes side by side.
 A reader now tells the store how far its filter wants the file, which the index shows, and a thread waits for a fetch that is under way.
 
-A scan of one series of numbers fetches under 1.3 times its bytes, which a test checks. Eight queries of 15 MB of long texts each, over 20 Mbit/s, had no answer after 150 s and 375 MB.
-They now end after 86 to 112 s and 279 MB, **which is still 2.4 times their data**. A block of texts has megabytes, and neighbouring series share it. I did not measure how much that explains, or how much was sent again on the capped link.
+Eight queries of 15 MB each, side by side over 200 Mbit/s, now fetch 123 MB for their 117. Before, they fetched 2,739 MB, and took 111 s in place of 7.
+
+## A slow link
+
+Three files of 10 MB over 3 Mbit/s: the old build sent 71 MB in 200 s, and stored nothing. The new one fills the link, and had evicted the first file on all replicas after 180 s.
+Most of that time goes to each replica's reading back, and to peers that upload the same file once they have waited for `office.hot` or 10 minutes.
+
+My first runs still failed, and I blamed long queues. In fact the cap on the loopback device dropped every packet that the kernel had built larger than its queue, so TCP stalled for a minute at a time.
+The figures above have `gso_max_segs 1`. Those runs did show that megabytes waited unseen in the kernel, so an upload now leaves only 128 kB there. A patience that grew with the slowest answer was not needed, and I dropped it.
+
+## Deleting while floors keep rising
+
+A test of deletion failed in about one run of five, also with the old build. An object was deleted only if all replicas reported the same erasure at one moment.
+With a retention of seconds, floors rise every second, and each replica erases and reports at its own phase of that second. So some starts gave phases at which the reports never agreed. This cause is from reading, and was not traced in a failing run.
+The replica that sweeps now keeps a sweep for 5 s, and carries it out once every replica has reported that erasure, at whatever moment.

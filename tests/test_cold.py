@@ -1,6 +1,7 @@
 """The cold tier as docs/operate/cold.md describes it, in a real MinIO and in a shared folder."""
 
 import base64
+import contextlib
 import random
 import re
 import shutil
@@ -36,6 +37,15 @@ def while_writing(cluster, condition, what):
 
 def confirm(cluster):
     wait_until(lambda: admin(cluster.office[0], "cold", "confirm", "--redundant"), "confirmation")
+
+
+def stubs_of(node):
+    """Their bytes, joined. Each has its object's name."""
+    contents = []
+    for path in node.data.glob("chains/s01/store/era-0/*.span"):
+        with contextlib.suppress(FileNotFoundError):
+            contents.append(path.read_bytes())
+    return b"".join(one for one in contents if one.startswith(b"WEIRCOLD"))
 
 
 def write_and_let_go_cold(cluster):
@@ -104,15 +114,19 @@ def test_a_bucket_that_has_lost_its_files_gets_them_back_from_a_backup(
 
     saved = {path.name for path in whole.glob("cold/spans/*/s01/*")}
     lost = [span for span in bucket.spans() if span.name in saved]
+    stubs = [stubs_of(node) for node in cluster.replicas()]
+    only_cold = [span for span in lost if all(span.name.encode() in own for own in stubs)]
+    assert only_cold
     for span in lost:
         shutil.rmtree(span)
     answer = office.post("/sql", "SELECT count(value) FROM samples")
     assert answer.status >= 500 and "missing from the cold store" in answer.text, answer.text
     wait_until(lambda: "cold_damaged" in alarms(cluster))
     assert "no sound copy" in weir("cold", "put-back", thin, *office.target, check=False).stderr
-    # A replica that still had one of them has uploaded it again.
     assert re.search(r"[1-9]\d* files were put back", admin(office, "cold", "put-back", whole))
-    assert all(span.exists() for span in lost)
+    assert all(span.exists() for span in only_cold)
+    # A replica that still had one of the others uploads it again when its own turn comes.
+    wait_until(lambda: all(span.exists() for span in lost), "the other objects")
     assert cluster.rows(OLD) == ROWS
     wait_until(lambda: not alarms(cluster), "the end of the alarms")
 

@@ -9,6 +9,7 @@ constexpr Duration kTickEvery = 1s;
 // A mount that hangs gives no error.
 constexpr Duration kHangsAfter = 20s;
 constexpr Duration kAlarmAfter = 5s;
+constexpr Duration kDigestsKeptFor = 10s;
 
 struct Sight {
   bool is_confirmed = false;
@@ -125,9 +126,9 @@ void ColdTier::probe() {
 }
 
 // Only what the open replicas all have goes cold, and only while they agree on its history.
-storage::ColdLeave ColdTier::leave_for(const std::string& source,
-                                       const SourceRecord& record) const {
+storage::ColdLeave ColdTier::leave_for(const std::string& source, const SourceRecord& record) {
   storage::ColdLeave leave{.office = name()};
+  auto digests = std::exchange(digests_[source], {});
   if (!roster_.is_open(self_, source)) return leave;
   const uint64_t own_digest = roster_.replica_on(self_, source)->erasure_digest;
   std::set<NodeName> open;
@@ -145,11 +146,20 @@ storage::ColdLeave ColdTier::leave_for(const std::string& source,
     shared = std::min(shared, report.position);
     is_calm = is_calm && !report.fork && report.dissenters.empty();
     is_level = is_level && report.erasure_digest == own_digest;
+    digests[report.erasure_digest][node] = runtime_.now();
   }
   if (is_calm && open.size() >= record.placement.majority()) leave.evict_through = shared;
   leave.sweeps = !open.empty() && *open.begin() == self_;
   leave.is_sole_owner = is_sole_owner_;
   leave.may_delete = is_calm && is_level && leave.is_sole_owner;
+  if (!leave.sweeps || !is_calm || !leave.is_sole_owner || record.placement.move) return leave;
+  for (auto& [digest, reporters] : digests) {
+    std::erase_if(reporters, [&](const auto& one) {
+      return !open.contains(one.first) || runtime_.now() - one.second > kDigestsKeptFor;
+    });
+    if (reporters.size() == record.placement.replicas.size()) leave.passed_by_all.insert(digest);
+    if (!reporters.empty()) digests_[source][digest] = std::move(reporters);
+  }
   return leave;
 }
 

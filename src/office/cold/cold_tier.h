@@ -36,7 +36,7 @@ class ColdTier {
 
  private:
   void probe();
-  storage::ColdLeave leave_for(const std::string& source, const SourceRecord& record) const;
+  storage::ColdLeave leave_for(const std::string& source, const SourceRecord& record);
 
   Runtime& runtime_;
   NodeName self_;
@@ -47,6 +47,8 @@ class ColdTier {
   std::shared_ptr<storage::ColdStore> store_;
   NodeNote note_;
   TwinWatch twins_{0};
+  // Of each chain that this node sweeps: when each replica last reported an erasure digest.
+  std::map<std::string, std::map<uint64_t, std::map<NodeName, Duration>>> digests_;
   bool is_sole_owner_ = false;
   Duration tick_at_ = Duration::min();
   Duration probe_at_ = Duration::min();

@@ -22,6 +22,8 @@ constexpr Duration kQueriesEndWithin = 1h;
 constexpr int kIdleSweepEvery = 6;
 // Files that stay damaged are checked again, in a tenth of the time.
 constexpr int kRestPerCheck = 10;
+// A peer that keeps pace has reported the same erasure by then.
+constexpr Duration kPeersFollowWithin = 5s;
 constexpr int kFailedSweepsMax = 2;
 // In one scrub period. With the default of a week, that is under 7 MB/s for each chain.
 constexpr double kPatrolBytesMax = 4e12;
@@ -42,6 +44,7 @@ void ColdKeeper::set_leave(ColdLeave leave) {
     if (!leave_.damaged_at_peers.contains(place))
       check({place.first, place.second}, ColdCheck::whole);
   }
+  if (leave.office != leave_.office || !leave.sweeps) early_.reset();
   leave_ = std::move(leave);
 }
 
@@ -305,17 +308,32 @@ uint64_t ColdKeeper::erasure_digest() const {
   return digest;
 }
 
+// While floors rise every second, the replicas' reports may never agree at one moment. What was
+// needless as of a digest that all have passed is needless to all.
 void ColdKeeper::sweep() {
-  const std::pair state(erasure_digest(), leave_.may_delete);
-  if (std::exchange(swept_, state) == state && (now() < sweep_anyway_at_ || state.first == 0))
+  if (early_ && !leave_.may_delete && leave_.passed_by_all.contains(early_->digest)) {
+    return begin_sweep(std::exchange(early_, std::nullopt)->sweep, true, true);
+  }
+  if (early_ && (leave_.may_delete || now() - early_->made_at >= kPeersFollowWithin))
+    early_.reset();
+  const auto [digest, is_level] = std::pair(erasure_digest(), leave_.may_delete);
+  if (std::exchange(swept_, std::pair(digest, is_level)) == std::pair(digest, is_level) &&
+      (now() < sweep_anyway_at_ || digest == 0)) {
     return;
-  sweeping_.busy = true;
+  }
   const auto sweep = std::make_shared<const ColdSweep>(history_, leave_.office);
+  if (!early_ && !is_level && digest != 0) early_ = {sweep, digest, now()};
+  begin_sweep(sweep, is_level, is_level && digest != 0);
+}
+
+void ColdKeeper::begin_sweep(const std::shared_ptr<const ColdSweep>& sweep, bool is_level,
+                             bool deletes) {
+  sweeping_.busy = true;
   context_.runtime.offload(
-      lane("sweep"), [sweep, state] { return sweep->claim_inherited(state.second); },
-      lifetime_.guard([this, sweep, state](const Status& claimed) {
-        claimed.ok() && state.second&& state.first != 0 ? delete_needless(sweep)
-                                                        : end_sweep(claimed);
+      lane("sweep"), [sweep, is_level] { return sweep->claim_inherited(is_level); },
+      lifetime_.guard([this, sweep, deletes](const Status& claimed) {
+        if (claimed.ok() && deletes) return delete_needless(sweep);
+        end_sweep(claimed);
       }));
 }
 

@@ -22,6 +22,8 @@ struct ColdLeave {
   bool may_delete = false;    // all replicas have erased the same rows
   bool is_sole_owner = true;  // no copy of the office goes by the same name
   std::set<std::pair<size_t, Position>> damaged_at_peers;  // files, by era and end
+  // The erasure digests that all replicas have had lately, if not at one moment.
+  std::set<uint64_t> passed_by_all;
 };
 
 class ColdKeeper {
@@ -62,6 +64,13 @@ class ColdKeeper {
     bool has_failed_again = false;
   };
 
+  // A sweep as of a digest that the peers had yet to report.
+  struct EarlySweep {
+    std::shared_ptr<const ColdSweep> sweep;
+    uint64_t digest = 0;
+    Duration made_at{};
+  };
+
   Duration now() const { return context_.runtime.now(); }
   Lane lane(std::string_view name) const;
   const Stored* stub_at(Place place) const;
@@ -74,6 +83,7 @@ class ColdKeeper {
   void note_fault(Place place, const Stored& stub, Fault fault);
   void note_unread(Place place, ColdCheck depth, const Status& cause);
   void sweep();
+  void begin_sweep(const std::shared_ptr<const ColdSweep>& sweep, bool is_level, bool deletes);
   void delete_needless(std::shared_ptr<const ColdSweep> sweep);
   void end_sweep(const Status& outcome);
 
@@ -101,6 +111,7 @@ class ColdKeeper {
 
   WorkSlot sweeping_;
   std::optional<std::pair<uint64_t, bool>> swept_;  // the digest and `may_delete` of the last
+  std::optional<EarlySweep> early_;
   Duration sweep_anyway_at_{};
   int failed_sweeps_ = 0;  // in a row
   Status sweep_failure_;

@@ -360,6 +360,27 @@ TEST_F(ColdFiles, TheScrubFindsDamageInsideAnObject) {
   EXPECT_TRUE(world.scheduler.run_until([&] { return !node.alarmed("cold_damaged"); }, 30s));
 }
 
+TEST_F(ColdFiles, ExpiredObjectsGoThoughThePeersAreAlwaysASecondBehind) {
+  node.options.retention = 100s;
+  start(node);
+  storage::ColdKeeper& keeper = node.store->cold_keeper();
+  storage::ColdLeave leave{"first", Position{UINT64_MAX}, true, false};
+  keeper.set_leave(leave);
+  node.offer(part(chain.sealed, 0, 15));
+  world.scheduler.run_for(10s);
+  const std::string oldest = objects().at(0);
+  chain.add_seals(150);
+  for (size_t seal = 15; seal < chain.sealed.size(); ++seal) {
+    const bool peers_follow = seal > 90;
+    if (!peers_follow) ASSERT_TRUE(volume.image().contains(oldest));
+    if (peers_follow) leave.passed_by_all.insert(keeper.erasure_digest());
+    node.offer(chain.sealed[seal]);
+    world.scheduler.run_for(1s);
+    keeper.set_leave(leave);
+  }
+  EXPECT_FALSE(volume.image().contains(oldest));
+}
+
 TEST_F(ColdFiles, ASweepThatKeepsFailingRaisesAnAlarm) {
   fill(node);
   ASSERT_EQ(bucket->put_text("claims/s01~backup", "damaged"), ok());
