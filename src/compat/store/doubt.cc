@@ -1,3 +1,15 @@
+// Whether a row or an act of such a stretch is read:
+// - A write whose value the old history has next, or later in the stretch, for that series and
+//   timestamp: no, until one comes that it does not have, or a deletion of that sample.
+// - A write more than 10 s after the first boundary that the old history lacks: yes, whatever its
+//   value. Breaks of release 0.2.0 or earlier lack this rule.
+// - A write at a position that the old history has given up: only if that history has neither
+//   written nor deleted the sample after the gap.
+// - An act that the old history has at the same position: no, nor anything before it.
+// - A write or deletion at or after an election that the break names: as if made at that election,
+//   which may have dropped it.
+// - Anything else: yes, as new. A deletion from before the ruling reaches only the series that it
+//   lists.
 #include "compat/store/doubt.h"
 
 #include <absl/container/flat_hash_map.h>
