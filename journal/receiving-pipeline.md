@@ -70,3 +70,13 @@ In a profile of 8.0 CPU-s a GB, writing files took 2.3, of which 1.7 was this vi
 4. Fewer mixes cut the products and the spool in proportion.
 
 A backlog with room for under half of it, on a link without a tail, still waits. No receiver can mend that: an old shard comes only in sums with young ones, which would all have to be kept. The sender would have to send each old layer plain now and then.
+
+## A profile after the one transfer
+
+A gateway took 6.3 CPU-s for each GB of a backlog of 1.2 GB, with the options above and `--outage 3600 --running 25`, on a busy machine. The aim of 5 is **missed**.
+
+| Receiving under TLS | Sending under TLS | Intake | Solving | Syncs | The rest |
+|---|---|---|---|---|---|
+| 1.6 | 1.2 | 1.5 | 1.4 | 0.25 | 0.35 |
+
+Across those, AES takes 1.2, SHA-256 0.6, writing files 0.8, reading them 0.5, and the products 0.4. Only a newer OpenSSL would remove as much as a tenth. The leader took 2.4 CPU-s a GB, which meets its aim of 2.5.

@@ -59,6 +59,22 @@ Release 0.4.1 healed it in 103 s, with 18% of mixes and young layers that were l
 
 These rows are from the model of one column, with a wider tolerance. Above 12%, five seconds of a second outage cost every first one 1.5. Below it, the second outage grows by ten times what the first gains. So the share stays at that bend.
 
+## What the leader's memory trades
+
+On the default budget, the two sweeps let a batch of mixes last half a turn in place of 100 s, which takes 470 MB more. Memory times reads is fixed, so one is bought with the other.
+Two runs side by side at an eighth of the bytes, with `link.memory` set to give each, on a busy machine:
+
+| Reads of the window in a turn | The leader holds | Bytes read for each one sent | CPU-s a GB |
+|---|---|---|---|
+| five, as in release 0.4.1 | 198 MB | 5.8 | 6.73 |
+| **two** | 266 MB | 3.3 | 6.25 |
+
+At full size the memory thus saves 65 MB/s of reads all day, and about 80 ns a sample. A plant that is short of memory has no page cache for its window, so those reads would all reach its disk. The default stays, and `link.memory=350MB` gives the old trade.
+
+## Through a narrow WAN
+
+`weir plan` took the longer of the WAN's own time and the turn plus the mixes' share. A WAN of a third to all of the repeats' rate also waits for the carriers, so that was up to 15% short. It now uses the curve above, and is within 6% of the order's model at any rate.
+
 ## Where the other seconds go
 
 Solving ends 7 s after the limit of 79. These are estimates from the plan's sums, with live spans of 0.5 MB/s:
@@ -69,7 +85,15 @@ Solving ends 7 s after the limit of 79. These are estimates from the plan's sums
 | Four echoes, 1.6% | 1.3 | each one less saves 0.3, and a run of lost files holds live data up for longer |
 | First flights and labels | 0.4 | |
 | Lost files, and the last column's last layer | 0.7, up to 3 | |
-| Solving the full mixes | 1.5 | it hides behind the queue at a port of under twice the link |
+| Solving the full mixes | 3, up to 5 | more threads, as below |
 | The tail, on a plant that is older than a window | 1.4 more | `budget.outages=1` |
 
 Sealing every 30 s would halve the carousel, and the spans that lie in two layers. But the spans then had 0.84% more bytes, and there would be twice as many, for a gain of about a second. We left all of these as they are.
+
+## What the next run at full size showed
+
+Half was solved after 64 s, and 99% after 87. The records of each second showed three things that one machine had hidden.
+
+- **Fresh memory costs about 6 CPU-s a GB on those virtual machines.** The relay's upload thread took 0.7 of a core while its memory grew by 90 MB/s, and 0.16 afterward. By that figure, filling the page cache with a backlog is about half of a gateway's 13 CPU-s a GB.
+- **The relay held the link up.** It kept its last 116 files for replays, which is over a gigabyte. While that grew, the site that came last sent 75 to 100 MB/s. It now keeps at most 128 MB.
+- **We had guessed that the last solving hides behind the port's queue.** It took 3 to 5 s on four threads, and nearly all its spans were whole only in its last second, since each lies in a third of the columns. The port had under 0.4 GB to send meanwhile. A chain may now solve on eight threads.

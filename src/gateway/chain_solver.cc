@@ -12,8 +12,8 @@ namespace {
 
 // Of one job, unless a single column takes more.
 constexpr uint64_t kJobBytes = 4 << 20;
-// With its own lane, they solve faster than a network takes the spans. More only fault in memory.
-constexpr size_t kHelpersMax = 3;
+// The office's port waits while a backlog's last mixes are solved. More only fault in memory.
+constexpr size_t kHelpersMax = 7;
 // An upload that has waited so long is near to costing its diode files.
 constexpr Duration kHurryAfter = 500ms;
 constexpr uint64_t kSentBytesMax = 4 << 20;

@@ -19,6 +19,8 @@ constexpr size_t kRememberedFirst = 16;
 constexpr size_t kRememberedMin = kRememberedFirst + 100;
 constexpr size_t kRememberedMax = 2000;
 constexpr uint64_t kRememberedBytesWanted = 16'000'000;
+// On a full gigabit, more would keep the uploads waiting for fresh memory.
+constexpr uint64_t kRememberedBytesMax = 128'000'000;
 
 // However small a cap is, a wait stays far from overflow.
 Duration capped_wait(double amount, double per_second) {
@@ -215,9 +217,10 @@ void Diode::release_overtaken(Duration now) {
 void Diode::remember(const DiodeFile& file) {
   remembered_.push_back(file);
   remembered_bytes_ += file.size;
-  while (remembered_.size() > kRememberedMax ||
+  while (remembered_.size() > kRememberedMax || remembered_bytes_ > kRememberedBytesMax ||
          (remembered_.size() > kRememberedMin && remembered_bytes_ > kRememberedBytesWanted)) {
-    const auto oldest_recent = remembered_.begin() + kRememberedFirst;
+    const auto oldest_recent =
+        remembered_.begin() + std::min(kRememberedFirst, remembered_.size() / 2);
     remembered_bytes_ -= oldest_recent->size;
     remembered_.erase(oldest_recent);
   }
