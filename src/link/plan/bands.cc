@@ -44,6 +44,21 @@ double layers_swept(double lost, double layers, double sent, double mix_share) {
   return std::min(swept, sent * useful / kPassShare);
 }
 
+// Plain layers are solved as they come, carriers once their riders have come too, and what the
+// mixes give at the very end. The power is fitted to the order's model.
+double carried_after(double way, double mix_share) {
+  constexpr double kPlainShare = 0.4;
+  constexpr double kCarriersPower = 3.5;
+  double end = 0;
+  for (int hundredths = 0; hundredths <= 100; ++hundredths) {
+    const double time = hundredths / 100.0;
+    const double passes = time * (1 - mix_share) / kPassShare;
+    const double solved = std::lerp(std::pow(passes, kCarriersPower), passes, kPlainShare);
+    end = std::max(end, time + way * (1 - kPassShare * solved));
+  }
+  return end;
+}
+
 double shards_per_swept_packet(double mix_share) {
   double riders = 0;
   for (double before = 0; const Band& band : kBands) {

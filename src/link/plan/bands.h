@@ -37,6 +37,9 @@ double carrying_part(double mix_share);
 
 // How many of the youngest `lost` of so many `layers` have left, once the sweep has sent `sent`.
 double layers_swept(double lost, double layers, double sent, double mix_share);
+// When a way behind the receiver has all of the longest outage, if it alone would need `way`. Both
+// are in turns.
+double carried_after(double way, double mix_share);
 // The shards that are read for each one that the sweep sends.
 double shards_per_swept_packet(double mix_share);
 

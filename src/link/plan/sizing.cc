@@ -103,10 +103,10 @@ std::optional<Duration> catch_up_through(double wan_bytes_per_s, const Workload&
                                          const Forecast& made) {
   const double spare = wan_bytes_per_s - kLiveWanBytesPerByte * workload.bytes_per_s();
   if (spare <= 0) return std::nullopt;
-  const Duration on_wan = scaled(1s, made.demand.sealed.outage_bytes / spare);
-  // What the mixes give can leave the gateway only once the last of them has come.
-  return std::max({made.steps.back().catch_up, on_wan,
-                   made.shares.turn + scaled(on_wan, made.shares.pace.mix_share)});
+  const Duration turn = std::max(made.shares.turn, 1ns);
+  const double on_wan = made.demand.sealed.outage_bytes / spare / to_seconds(turn);
+  return std::max(made.steps.back().catch_up,
+                  scaled(turn, carried_after(on_wan, made.shares.pace.mix_share)));
 }
 
 Sizing size_machines(const Workload& workload, const Forecast& made, const Fleet& fleet) {

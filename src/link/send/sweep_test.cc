@@ -41,6 +41,19 @@ TEST(Sweep, APortThatIsHardlyFasterThanTheLinkHasTheLongestOutageSoonAfterIt) {
   EXPECT_LT(std::reduce(times.begin(), times.end()) / kStarts, 1.195);
 }
 
+TEST(Sweep, ThePlanKnowsHowLongTheLongestOutageTakesThroughANarrowWay) {
+  for (const double mix_share : {kMixShareMin, 0.3, 0.6, 0.9}) {
+    const std::vector<SweepOutcome> outcomes = {SweepModel(1, {.mix_share = mix_share}).run(),
+                                                SweepModel(2, {.mix_share = mix_share}).run()};
+    for (const double rate : {0.1, 0.3, 0.6, 1.2, 5.0}) {
+      for (const SweepOutcome& outcome : outcomes) {
+        EXPECT_NEAR(carried_after(1 / rate, mix_share) / outcome.stored_at(rate), 1, 0.06)
+            << mix_share << " " << rate;
+      }
+    }
+  }
+}
+
 TEST(Sweep, AShortOutageTakesLittleMoreThanItsBound) {
   for (const double lost : {1.0 / 70, 1.0 / 8, 3.0 / 8, 1.0 / 2}) {
     EXPECT_LT(worst_time({.lost = lost, .loss = 0}), 1.3 * lost + 0.06) << lost;
