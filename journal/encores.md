@@ -20,5 +20,6 @@ In virtual time, with a way behind the diode that drops all beyond 12% of the li
 ## Details that took thought
 
 - **Encores have only spare capacity,** so that the stated catch-up holds. With `fastest` nothing is spare, so they take an eighth while the turn is well within the budget.
-- **The manifest lists them,** or the office would ask for a second call as soon as the second pass had ended. Their range does not move there. So the office's patience runs on, and a gap that stands still raises `gap_overdue` as before.
+- **The manifest lists them,** or the office would ask for a second call as soon as the second pass had ended. Their range does not move there, so a gap that a resend has not helped at all raises `gap_overdue` as before.
+- **The office waits for a whole encore.** At first its patience was that of the usual repeats. In the trial above, two of three plants were then called again after 36 and 40 s, while an encore was passing what the office already had. Once a resend has helped, the office now waits four times as long as it had run by then. Nor does it take a gap for unsent because the second pass has gone by it.
 - **They pin no files.** The slowest encore of 21 days lasts for days, and must not fill a plant's disk.

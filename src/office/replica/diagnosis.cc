@@ -25,6 +25,9 @@ constexpr Duration kTooSlowAfter = 10s;
 constexpr Duration kLagUnknownAfter = 1min;
 // By then a replica that has just started has had its peers' reports.
 constexpr Duration kInheritsFor = 5s;
+// Each encore takes twice as long as the last, and about as long as all before it. So the next span
+// that an office lacks comes within this many times what the resend has taken so far.
+constexpr int kEncorePatience = 4;
 // What a backlog costs on the link, with its labels and the mixes that follow each block.
 constexpr double kPassShare = 1.05;
 
@@ -182,6 +185,7 @@ void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool sil
   last_seen_ = facts.now;
   if (gaps.empty()) {
     first_gap_ = {};
+    not_resent_at_ = facts.now;
     open_for_ = stood_for_ = stopped_for_ = longest_stated_ = 0s;
     progress_ = {};
     if (!facts.hearing.behind_since()) files_rebuilt_ = facts.hearing.diodes().files_lost();
@@ -200,6 +204,12 @@ void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool sil
   if (resend_moved) resending_ = manifest->resending;
   open_for_ = resend_moved ? 0s : open_for_ + passed;
   stood_for_ = shrank || resend_moved ? 0s : stood_for_ + passed;
+  if (!manifest || !is_being_resent(gaps.front(), *manifest)) {
+    not_resent_at_ = facts.now;
+    resent_for_.reset();
+  } else if (shrank || (resend_moved && resent_for_)) {
+    resent_for_ = facts.now - not_resent_at_;
+  }
   if (shrank || resend_moved) longest_stated_ = 0s;
   if (manifest) longest_stated_ = std::max(longest_stated_, manifest->budget.catch_up);
 }
@@ -230,7 +240,8 @@ std::optional<ChainAlarm> Diagnosis::halt_alarm(const std::vector<Gap>& gaps,
   }
   // A plant of 0.2.0 states a catch-up without bound on such a link, and may never get there.
   const Duration catch_up_max = 3 * budget.outage + 8 * budget.catch_up_wanted;
-  const bool overdue = outlasts(stood_for_, std::min(longest_stated_, catch_up_max));
+  const bool overdue = outlasts(stood_for_, std::min(longest_stated_, catch_up_max)) &&
+                       stood_for_ > kEncorePatience * resent_for_.value_or(0s);
   const bool filling = facts.supply.filling_after >= facts.store.sealed().position &&
                        facts.supply.filling_after <= gaps.front().after.position;
   if (!overdue && (filling || stopped_for_ < kUnsentGrace)) return std::nullopt;
@@ -238,7 +249,13 @@ std::optional<ChainAlarm> Diagnosis::halt_alarm(const std::vector<Gap>& gaps,
   // One code covers every gap that is not being sent.
   std::optional<Gap> unsent;
   for (const Gap& gap : gaps) {
-    if (!manifest->still_sends(range_of(gap))) unsent = Gap{unsent.value_or(gap).after, gap.last};
+    // Encores follow a resend, but are listed only once it has ended.
+    const bool gets_encores =
+        resent_for_ && std::ranges::any_of(manifest->resending, [&](Range asked) {
+          return gap.last.position <= asked.last;
+        });
+    if (!gets_encores && !manifest->still_sends(range_of(gap)))
+      unsent = Gap{unsent.value_or(gap).after, gap.last};
   }
   if (unsent && unsent->after.position < manifest->kept_after.position) {
     return lost_alarm(facts.store, *manifest, *unsent);

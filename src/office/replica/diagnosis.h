@@ -81,6 +81,9 @@ class Diagnosis {
   std::optional<Halt> inherited_;
   std::optional<Halt> halt_;
   std::vector<Range> resending_;
+  Duration not_resent_at_{};  // when the first gap last had no resend
+  // How long that resend had run when it last moved on, or helped. Empty until it has helped.
+  std::optional<Duration> resent_for_;
   // The first gap, and for how long files have come without any progress.
   Range first_gap_;
   Duration stood_for_{};

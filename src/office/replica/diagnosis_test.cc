@@ -319,6 +319,44 @@ TEST(Diagnosis, AResendLongAfterTheHaltIsNotOverdue) {
       1min));
 }
 
+TEST(Diagnosis, AnOfficeThatTakesOnlyAPartOfEachPassAsksForNoSecondResend) {
+  Budget budget = kWithoutATail;
+  budget.link_mbit = 2;
+  World world({.nodes = 1, .budget = budget});
+  world.plant().rows_per_tick = 100;
+  world.run_for(3s);
+  lose_all_for(world, 150s);
+  world.plant().rows_per_tick = 2;  // which leaves room for encores
+  lose_all_for(world, 40s);
+  ASSERT_TRUE(world.reaches(ChainState::halted));
+  const Range gap =
+      world.plant().sender().resend(world.chain().report.alarms.at(0).resend_code).value();
+  // Each pass gives it one more quarter of the gap, and the rest of the pass is spoiled.
+  const uint64_t quarter = (gap.last - gap.after) / 4 + 1;
+  uint64_t passes = 1;
+  Position reached;
+  world.link().divert = [&](const SharedBytes& file) {
+    const FileHead head = read_head_unverified(*file);
+    std::string bytes = *file;
+    for (uint64_t offset = head.head_bytes; const PacketLabel& label : head.manifest.packets) {
+      const std::optional<Slice>& slice = label.slice;
+      if (slice && slice->stream % 2 == 0) {
+        const Position at = slice->is_mix() ? gap.last : slice->spans[0].span.range.after;
+        if (!slice->is_mix() && at + quarter < std::exchange(reached, at)) ++passes;
+        if (at >= gap.after + passes * quarter) bytes[offset] ^= 1;
+      }
+      offset += label.size_bytes();
+    }
+    world.deliver(share(std::move(bytes)));
+  };
+  world.run_for(2s);
+  const auto state = [&] { return world.chain().report.state; };
+  ASSERT_TRUE(world.eventually([&] { return state() != ChainState::repairing; }, 5min));
+  EXPECT_THAT(world.alarm_codes(), testing::Not(Contains(testing::StartsWith("gap_"))));
+  EXPECT_EQ(state(), ChainState::live);
+  EXPECT_EQ(passes, 4);
+}
+
 TEST(Diagnosis, ALiveChainThatIsBehindThePromiseAlarms) {
   World world({});
   world.run_for(5s);
