@@ -148,3 +148,5 @@ The missing bytes over their pace is right only if that pace lasts. After a shor
 
 No better estimate would do for an hour: its end moves by a layer with the sweep's phase, which is more than the 4% that the aim leaves. So the link's time is now shown only from three fifths of `budget.outage` on, or from a quarter on a small link, whose repeats are nearly all mixes.
 Nor is it shown once the mixes are enough in all. A new gateway that had missed one listing then showed a second for the 78 that were left.
+
+Behind a WAN, the spans that the plant seals meanwhile join the queue. Their rate now comes off the WAN's pace. On a WAN of three times the live data, the end that is shown is then within a fifth all the way, where it had been over a fifth short.

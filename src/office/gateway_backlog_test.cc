@@ -1,6 +1,4 @@
 // A backlog at a gateway must reach the office, whatever else goes on or fails meanwhile.
-#include <gtest/gtest-spi.h>
-
 #include "office/replica/replica.h"
 #include "office/test_gateway.h"
 #include "store/lineage/history.h"
@@ -71,20 +69,30 @@ TEST(BehindAGap, AReplicaHoldsOnlySoManyLiveSpans) {
   EXPECT_EQ(live_spans_held_on(world, "o1"), 4096);
 }
 
-TEST_F(ThroughAGateway, KnownBugTheTimeLeftOverASlowWanLeavesOutNewData) {
+TEST_F(ThroughAGateway, TheTimeLeftOverASlowWanAllowsForNewData) {
   world_.plant().rows_per_tick = 1000;
   gateway_.wan().is_cut = true;
   world_.run_for(90s);
   gateway_.wan().bytes_per_s = 3.0 * static_cast<double>(waiting_bytes()) / 90;
   gateway_.wan().is_cut = false;
-  world_.run_for(10s);
-  const auto left = [&] { return world_.chain().report.catch_up.value_or(CatchUp{}).left; };
-  ASSERT_TRUE(world_.eventually([&] { return left().has_value(); }, 20s));
-  const double shown_s = to_seconds(*left());
-  const Duration shown_at = world_.scheduler.now();
-  ASSERT_TRUE(world_.eventually([&] { return world_.chain().report.lag.value_or(1h) < 1s; }, 90s));
-  const double true_s = to_seconds(world_.scheduler.now() - shown_at);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(shown_s, 0.8 * true_s), "shown_s");
+  std::map<Duration, Duration> ends;
+  Duration took{};
+  for (double progress = 0; world_.chain().report.lag.value_or(1h) >= 1s; took += 500ms) {
+    ASSERT_LT(took, 2min);
+    const std::optional<CatchUp> shown = world_.chain().report.catch_up;
+    // The live spans of the last second may then make a gap of their own.
+    if (shown && progress < 0.95) {
+      EXPECT_GE(shown->progress, std::exchange(progress, shown->progress)) << format_duration(took);
+      if (shown->left) ends[took] = took + *shown->left;
+    }
+    world_.run_for(500ms);
+  }
+  EXPECT_GT(ends.size() * 500ms, took / 2);
+  for (auto next = ends.lower_bound(took / 10); next != ends.end(); ++next) {
+    const auto& [at, end] = *next;
+    EXPECT_LT(abs(end - took), std::max(took - at, took / 5) / 5)
+        << format_duration(at) << " end " << format_duration(end);
+  }
 }
 
 class ThroughAGatewayToASmallOffice : public ThroughAGateway {

@@ -30,8 +30,8 @@ Duration bounded(double seconds) { return from_seconds(std::min(seconds, 1e9)); 
 
 void CatchUpMeter::observe(const Reading& reading) {
   if (entries_.empty()) {
-    entries_.push_back(first_ = least_needed_ = {reading});
-    gained_at_ = lacked_at_ = idle_at_ = reading.now;
+    entries_.push_back(first_ = least_needed_ = crossed_ = {reading});
+    gained_at_ = solving_at_ = lacked_at_ = idle_at_ = reading.now;
   }
   if (inherited_progress_ == 0 && reading.inherited_progress > 0)
     inherited_progress_ = std::min(reading.inherited_progress, 1.0);
@@ -49,6 +49,11 @@ void CatchUpMeter::observe(const Reading& reading) {
     entries_.back().emptied += reading.installed_bytes > last.installed_bytes;
   }
   note_new_spans(last);
+  // Bytes that are being solved count twice or not at all for a moment.
+  if (reading.missing_bytes) solving_at_ = reading.now;
+  const uint64_t all = entries_.back().all_bytes();
+  const bool leaps = all < crossed_.all_bytes() || all > last.all_bytes() + all / 10;
+  if (leaps || reading.now - solving_at_ < kLastingQueue) crossed_ = entries_.back();
   while (entries_.front().now < reading.now - kRemembered) entries_.pop_front();
 }
 
@@ -230,6 +235,14 @@ std::optional<double> CatchUpMeter::seconds_per_byte() const {
   return std::max(seconds - std::max(kOverlappedSecondsPerByte, waits_s / bytes), seconds / kSteps);
 }
 
+// Of the spans that join a lasting queue, once the link has brought the backlog.
+double CatchUpMeter::new_bytes_per_s() const {
+  const Entry& newest = entries_.back();
+  const Duration time = newest.now - crossed_.now;
+  if (std::min(time, newest.now - idle_at_) < kRateWindowMin) return 0;
+  return static_cast<double>(newest.all_bytes() - crossed_.all_bytes()) / to_seconds(time);
+}
+
 std::optional<Duration> CatchUpMeter::delivery_left() const {
   const Entry& newest = entries_.back();
   const std::optional<double> seconds = seconds_per_byte();
@@ -241,14 +254,19 @@ std::optional<Duration> CatchUpMeter::delivery_left() const {
   const Duration since = newest.now - (newest.is_mixed ? elapsed() / 20 : 0s);
   std::vector<double> sums;
   for (auto entry = entries_.rbegin(); entry != entries_.rend() && entry->now >= since; ++entry) {
-    sums.push_back(static_cast<double>(entry->installed_bytes + entry->waiting_bytes +
-                                       entry->unfinished_bytes + entry->missing_bytes.value_or(0)));
+    sums.push_back(static_cast<double>(entry->all_bytes()));
   }
   const auto median = sums.begin() + std::ssize(sums) / 2;
   std::ranges::nth_element(sums, median);
   const double unfinished =
       std::max(*median - static_cast<double>(newest.installed_bytes) - waiting - missing, 0.0);
-  const Duration all = bounded((waiting + unfinished + missing) * *seconds);
+  const double spare_share = 1 - new_bytes_per_s() * *seconds;
+  if (spare_share <= 0) return std::nullopt;
+  // A span that has been stored counts as waiting too, until the gateway's next note.
+  const double left = spare_share < 1
+                          ? std::max(*median - static_cast<double>(newest.installed_bytes), 0.0)
+                          : waiting + unfinished + missing;
+  const Duration all = bounded(left * *seconds / spare_share);
   const Entry& earlier = half_way();
   if (!newest.is_mixed || newest.taken_bytes <= earlier.taken_bytes) return all;
   // What is unfinished goes on growing until the last packet comes.

@@ -46,6 +46,9 @@ class CatchUpMeter {
     uint64_t emptied = 0;  // how often it has stored spans and left none waiting
 
     uint64_t needed_bytes() const { return taken_bytes + missing_bytes.value_or(0); }
+    uint64_t all_bytes() const {
+      return installed_bytes + waiting_bytes + unfinished_bytes + missing_bytes.value_or(0);
+    }
   };
 
   Duration elapsed() const { return entries_.back().now - first_.now; }
@@ -62,11 +65,13 @@ class CatchUpMeter {
   std::optional<Duration> work_left() const;
   std::optional<Duration> solving_left() const;
   std::optional<double> seconds_per_byte() const;
+  double new_bytes_per_s() const;
   std::optional<Duration> delivery_left() const;
   std::optional<Duration> extrapolated() const;
 
   Entry first_;
   Entry least_needed_;  // since which only new spans have added to what the link must bring
+  Entry crossed_;       // since which only new spans have added to what must be delivered
   uint64_t new_span_bytes_ = 0;  // the most that they have added at once
   std::deque<Entry> entries_;    // of the last two minutes
   Duration missing_max_{};
@@ -74,6 +79,7 @@ class CatchUpMeter {
   double inherited_progress_ = 0;
   std::deque<std::pair<Duration, Duration>> ends_;  // when each was forecast, and for when
   Duration lacked_at_{};                            // when it last lacked a shard
+  Duration solving_at_{};                           // when the solver last had any work
   Duration idle_at_{};                              // when no span was last waiting
   Duration gained_at_{};                            // when less was last missing
 };

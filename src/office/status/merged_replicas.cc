@@ -140,6 +140,16 @@ const SeenReplica& deciding_of(std::vector<const SeenReplica*> reports, size_t m
   return lack.missing >= kLastingGap || lack.office_is_slower ? last : best;
 }
 
+// That a majority has reached. The deciding replica's would fall whenever another takes its place.
+double share_done(const std::vector<const SeenReplica*>& reports, size_t majority, double own) {
+  std::vector<double> shares;
+  for (const SeenReplica* report : reports) {
+    if (report->chain.catch_up) shares.push_back(report->chain.catch_up->progress);
+  }
+  std::ranges::sort(shares, std::greater());
+  return shares.size() == reports.size() && shares.size() >= majority ? shares[majority - 1] : own;
+}
+
 }  // namespace
 
 bool merge_replicas(const std::vector<SeenReplica>& seen, const Placement& placement,
@@ -162,6 +172,8 @@ bool merge_replicas(const std::vector<SeenReplica>& seen, const Placement& place
   chain.cold_bytes = best.progress->cold_bytes;
   chain.stored_bytes = best.progress->stored_bytes;
   chain.report = merge(reports, best);
+  if (std::optional<CatchUp>& catch_up = chain.report.catch_up)
+    catch_up->progress = share_done(reports, majority, catch_up->progress);
   // No statement gets a later time than the board has.
   if (has_point) {
     chain.report.complete_through_ns =
