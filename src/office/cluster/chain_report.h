@@ -68,7 +68,7 @@ struct ChainReport {
   std::vector<DiodeReport> diodes;  // empty if there is but one
 };
 
-// What a read shows that ends at an earlier point (replica/quorum_read.h).
+// What a read shows while the point stands still behind the replica.
 struct EarlierFigures {
   std::optional<Duration> lag;
   std::optional<int64_t> complete_through_ns;

@@ -288,7 +288,7 @@ TEST(ChosenPlant, StaysTheSuccessorThoughTheOldHistoryHasLeftItsEpoch) {
   EXPECT_EQ(forks.successor()->rival->head, manifest.head);
 }
 
-// No epoch tells the gates that the two histories differ.
+// No epoch tells the replicas that the two histories differ.
 TEST(ResumedPlant, AReplicaThatTookItsHistoryUnshownHoldsUpNoGate) {
   World world({.nodes = 3});
   world.run_for(3s);

@@ -1,4 +1,4 @@
-// Real stores under a real board, with no gates, witnesses or quorum reads.
+// Real stores under a real board.
 #include "office/replica/board_copy.h"
 
 #include <gtest/gtest.h>

@@ -174,17 +174,17 @@ bool Replica::serve(Read& read) {
     return true;
   }
   // The replica may be gone before the snapshot is there.
-  const auto statuses = std::make_shared<std::optional<SourceStatus>>();
-  auto describe = lifetime_.guard([this, statuses, point = shown.point](const Boundary& last) {
-    *statuses = status_at(point, last);
+  const auto described = std::make_shared<std::optional<SourceStatus>>();
+  auto describe = lifetime_.guard([this, described, point = shown.point](const Boundary& last) {
+    *described = status_at(point, last);
   });
   copy_.read(shown.ruling, shown.point,
-             [statuses, describe = std::move(describe),
+             [described, describe = std::move(describe),
               done = std::move(read.done)](const Result<SnapshotPtr>& snapshot) mutable {
                if (!snapshot.ok()) return done(snapshot.status());
                describe((*snapshot)->last());
-               if (!*statuses) return done(unavailable("the replica has closed"));
-               done(PinnedSource{**std::move(statuses), *snapshot});
+               if (!*described) return done(unavailable("the replica has closed"));
+               done(PinnedSource{*std::move(*described), *snapshot});
              });
   return true;
 }

@@ -12,7 +12,7 @@ using testing::Not;
 
 class Tails : public testing::Test {
  protected:
-  Tails() {
+  explicit Tails(uint64_t seed = 1) : world({.seed = seed, .budget = kWithoutATail}) {
     world.run_for(60s);  // longer than the plant repeats
     world.empty_caches();
     EXPECT_TRUE(world.catches_up());
@@ -44,7 +44,7 @@ class Tails : public testing::Test {
     ASSERT_EQ(position_on(joining()), Position{});
   }
 
-  World world{{.budget = kWithoutATail}};
+  World world;
   bool copies_history = false;
 };
 
@@ -113,6 +113,43 @@ TEST_F(Tails, WhatWasShownOutlastsTheLossOfTheOnlyWholeReplica) {
   ASSERT_TRUE(world.eventually([&] { return world.read().ok(); }));
   EXPECT_EQ(test_store::table_of(world.read().value().snapshot), shown);
 }
+
+class StormOfTails : public Tails, public testing::WithParamInterface<uint64_t> {
+ protected:
+  StormOfTails() : Tails(GetParam()) {}
+
+  void strike(const NodeName& victim) {
+    switch (world.scheduler.below(4)) {
+      case 0:
+        return world.restart(victim);
+      case 1:
+        return world.machine(victim).pause_for(world.scheduler.between(0s, 4s));
+      case 2:
+        return world.network.isolate(victim);
+      default:
+        world.machine(victim).disk.faults.full_under = "/tail";
+    }
+  }
+};
+
+// World checks each read against all that ended before it.
+TEST_P(StormOfTails, NoReadGoesBackAndNewRowsShowAgainAfterEachFault) {
+  lose_two();
+  world.network.faults.loss = 0.01;
+  for (int round = 0; round < 8; ++round) {
+    const NodeName victim = world.scheduler.chance(0.5) ? "o3" : joining();
+    strike(victim);
+    for (int step = 0; step < 40; ++step, world.run_for(100ms))
+      world.begin_read("o3", "s01", [](const auto&) {});
+    world.network.faults.cut.clear();
+    world.machine(victim).disk.faults = {};
+    ASSERT_TRUE(world.catches_up()) << round;
+  }
+  copies_history = true;
+  EXPECT_TRUE(world.eventually([&] { return world.open_replicas() == 2; }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StormOfTails, testing::Range<uint64_t>(1, 7));
 
 TEST(TailOfLargeSpans, EachComesInPieces) {
   test_store::World world;

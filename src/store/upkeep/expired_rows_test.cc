@@ -38,7 +38,7 @@ TEST_P(ExpiredRows, AreGoneFromAReplicaThatHasYetToEraseThemAlsoJustAfterItsStar
   // Until it has heard its peers, it erases nothing.
   slow.power_cycle();
   slow.offer(chain.sealed);
-  slow.control().hide(prompt.control().hidden());  // as at its gate
+  slow.control().hide(prompt.control().hidden());  // as from its report
   ASSERT_EQ(slow.span_files().size(), 50);
   EXPECT_EQ(slow.table(), prompt.table());
   EXPECT_NE(slow.store->snapshot()->erasure(), 0);
