@@ -23,3 +23,9 @@ In virtual time, with a way behind the diode that drops all beyond 12% of the li
 - **The manifest lists them,** or the office would ask for a second call as soon as the second pass had ended. Their range does not move there, so a gap that a resend has not helped at all raises `gap_overdue` as before.
 - **The office waits for a whole encore.** At first its patience was that of the usual repeats. In the trial above, two of three plants were then called again after 36 and 40 s, while an encore was passing what the office already had. Once a resend has helped, the office now waits four times as long as it had run by then. Nor does it take a gap for unsent because the second pass has gone by it.
 - **They pin no files.** The slowest encore of 21 days lasts for days, and must not fill a plant's disk.
+
+## What is left
+
+In the trial above, each of three plants now needed one call, and was current after 22 to 25 s. That is one run.
+
+The way of 12% is at the edge, since only the slowest encore fits beside the usual repeats. Of six seeds, five healed in 9.4 to 10.1 times the bound, and one had not healed when the encores ended. We did not trace what that last pass lost. Sending it twice is the first thing to try.
