@@ -65,7 +65,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 ## The office
 
 - [Witnesses for a dead replica](witnesses.md)
-- [The board](board.md), [switching the office to it](board-switch.md), and [reading at its points](board-points.md)
+- [The board](board.md), [switching the office to it](board-switch.md), with [tokens and keys](access-on-the-board.md), and [reading at its points](board-points.md)
 - [Zones](zones.md)
 - [Restarts beside stuck replicas](stuck-replicas.md)
 - [Where an office node's peers are](addresses.md)

@@ -221,6 +221,10 @@ TEST(Access, NodesWithAListThatOthersHavePutInForceWaitForNoOtherNode) {
     world.start(node);
   }
   world.run_for(3s);
+  for (const NodeName& node : world.up())
+    EXPECT_EQ(world.office(node).copy().check_takes_part(), ok());
+  ASSERT_EQ(world.office("o1").open_directory_gate("ada").status(), ok());
+  world.run_for(3s);
   ASSERT_EQ(add_token(world, "new"), ok());
   for (const NodeName& node : world.up())
     EXPECT_FALSE(world.office(node).directory().tokens.at("bob")) << node;

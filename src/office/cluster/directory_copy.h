@@ -81,7 +81,10 @@ class DirectoryCopy {
   bool is_current() const { return current_; }
   bool may_start_board() const { return office_ != 0 ? !stands_aside() : current_; }
   // Whether a board may be founded from this copy with no operator's word.
-  bool may_found() const { return !must_not_found() && !peers_.has_heard_of_a_board(); }
+  bool may_found() const;
+  // `unavailable` while this copy is restored, and a member is unheard. That one may have survived
+  // with a board, and would then be a rival of a new one.
+  Status check_knows_survivors() const;
   // Whether a board has had all that this node knew of tokens and keys, since it started. Until
   // then the node must answer no barrier: the board may have been restored, and its note has not.
   bool is_recorded() const { return is_recorded_; }

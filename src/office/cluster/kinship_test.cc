@@ -125,6 +125,32 @@ TEST(Kinship, ANodeThatOutlastedARestoreUndoesNoCommandButKeepsItsRevocations) {
   }
 }
 
+// The backup of the others has no board, and the survivor is none of their first keepers.
+TEST(Kinship, ARestoredOfficeWaitsForASurvivorAndTakesAllThatItKnows) {
+  World world({});
+  world.run_for(3s);
+  const Directory backup = world.any().directory();
+  ASSERT_EQ(enrol_s02(world), ok());
+  for (const NodeName& node : world.up()) world.crash(node);
+  world.run_for(1s);
+  for (const char* node : {"o1", "o2", "o3", "o4", "o5"}) {
+    put_data(world, node, {});
+    ASSERT_EQ(world.machine(node).disk.make_folder("/data"), ok());
+    ASSERT_EQ(DirectoryCopy::save(world.machine(node).disk, "/data", backup), ok());
+    world.start(node);
+  }
+  world.run_for(10s);
+  EXPECT_THAT(message_of(confirm(world, "o1")), HasSubstr("waits for o6"));
+
+  world.start("o6");
+  world.run_for(8s);
+  for (const NodeName& node : world.up()) {
+    EXPECT_EQ(confirm(world, node), ok());
+    EXPECT_TRUE(world.office(node).directory().sources.contains("s02")) << node;
+    EXPECT_THAT(world.office(node).own_alarms(), testing::Not(kDiverged));
+  }
+}
+
 TEST(Kinship, AnOfficeFromTheFirstReleaseIsItselfAfterItsOnlyKeyHasChanged) {
   World world({.nodes = 1});
   world.run_for(3s);

@@ -193,6 +193,7 @@ Status OfficeBoard::why_unconfirmed() const {
       fmt::format("{} cannot tell whether it knows every source and every revoked token", self_);
   const board::Board& board = roster_.board();
   if (!board.is_founded()) {
+    WEIR_TRY(at(doubt, copy_.check_knows_survivors()));
     return unavailable("{}. Most of the office's nodes must first meet, and among them {}", doubt,
                        fmt::join(directory.first_keepers(), ", "));
   }
