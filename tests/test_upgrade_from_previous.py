@@ -84,6 +84,9 @@ def test_an_upgraded_office_shows_no_less_than_the_released_one_had(start_cluste
     behind.kill()
     plant.write("m v=2 2")
     cluster.wait_current(plant)
+    # A replica saves its time once a second, so it has one on disk, and has shown a later one.
+    later_ns = time.time_ns() + 2 * 10**9
+    wait_until(lambda: int(cluster.rows(query)[0][1] or 0) > later_ns, "a complete_through")
     plant.faults(mode="blackhole")
     [[rows, through_ns]] = cluster.rows(query)
     assert rows == 2
@@ -106,7 +109,11 @@ def test_an_upgraded_office_shows_no_less_than_the_released_one_had(start_cluste
     seen = answers([behind, first])
     last.start()
     wait_until(lambda: seen.extend(now := answers(cluster.office)) or len(now) == len(early) + 1)
-    assert all(count == rows and int(ns) >= int(through_ns) for count, ns in seen), seen
+    assert {count for count, _ in seen} == {rows}
+    # It may be withheld until the plant is heard again.
+    assert all(int(ns) >= int(through_ns) for _, ns in seen if ns), (seen, through_ns)
+    plant.faults(mode="pass")
+    assert int(wait_until(lambda: cluster.rows(query)[0][1])) >= int(through_ns)
 
 
 def test_the_status_of_a_released_site_can_be_shown(start_cluster):
