@@ -230,6 +230,23 @@ TEST(Access, NodesWithAListThatOthersHavePutInForceWaitForNoOtherNode) {
     EXPECT_FALSE(world.office(node).directory().tokens.at("bob")) << node;
 }
 
+TEST(Access, OneOverrideStartsAnOfficeOfWhichOnlyHalfWasRestored) {
+  World world({});
+  world.run_for(3s);
+  ASSERT_EQ(add_token(world, "bob"), ok());
+  const Directory backup = world.any().directory();
+  ASSERT_EQ(world.run("token", {{"name", "bob"}}).status(), ok());
+  for (const NodeName& node : world.up()) restore(world, node, backup, node == "o5");
+  world.run_for(1s);
+  for (const char* node : {"o1", "o4", "o5"}) world.start(node);
+  world.run_for(5s);
+  ASSERT_TRUE(absl::IsUnavailable(add_token(world, "new")));
+  ASSERT_EQ(world.office("o1").open_directory_gate("ada").status(), ok());
+  world.run_for(3s);
+  EXPECT_EQ(add_token(world, "new"), ok());
+  EXPECT_FALSE(world.office("o4").directory().tokens.at("bob"));
+}
+
 // The boards come back with the data. So only the notes know of the revocation, and o6's does not.
 TEST(Access, NoStatementPassesOnRestoredDataUntilItsBoardHasWhatTheNotesHave) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {

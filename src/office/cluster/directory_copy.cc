@@ -207,7 +207,8 @@ CopyReport DirectoryCopy::report() const {
           .lacked_note = lacked_note_,
           .office = office_,
           .is_recorded = is_recorded_,
-          .list_digest = directory_.access.list_digest()};
+          .list_digest = directory_.access.list_digest(),
+          .does_without_notes = does_without_notes_ && office_ == 0};
 }
 
 bool DirectoryCopy::hear(const NodeName& node, CopyReport copy) {

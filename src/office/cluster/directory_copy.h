@@ -106,6 +106,9 @@ class DirectoryCopy {
   // others are no quorum: the office could then neither answer nor go back. Or else lets a node
   // that was erased found a new office.
   Result<bool> excuse_silent_nodes();
+  // Lets a restored node, and those that hear it, start their boards without the notes of most
+  // members. Returns `may_start_board`.
+  bool do_without_notes();
 
   std::vector<Alarm> alarms() const;
 
@@ -163,6 +166,7 @@ class DirectoryCopy {
   std::optional<Duration> retry_at_;
   bool current_ = false;
   bool excused_ = false;
+  bool does_without_notes_ = false;
   bool was_erased_ = false;
   Duration started_;
   Duration without_rivals_at_ = started_;

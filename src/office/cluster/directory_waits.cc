@@ -95,10 +95,7 @@ Status DirectoryCopy::check_not_growing() const {
 Result<bool> DirectoryCopy::excuse_silent_nodes() {
   if (must_not_found()) return std::exchange(was_erased_, false);
   const std::vector<NodeName> awaited = awaited_nodes();
-  if (awaited.empty()) {
-    return !current_ && !grown_ && office_ == 0 && directory_.version > 0 &&
-           !std::exchange(excused_, true);
-  }
+  if (awaited.empty()) return false;
   const auto is_heard = [&](const NodeName& node) { return roster_.report_of(node) != nullptr; };
   if (!is_quorum(is_heard)) {
     return refused(
@@ -107,6 +104,12 @@ Result<bool> DirectoryCopy::excuse_silent_nodes() {
         fmt::join(awaited, " and "));
   }
   return !std::exchange(excused_, true);
+}
+
+bool DirectoryCopy::do_without_notes() {
+  does_without_notes_ = directory_.version > 0 && !stands_aside() && !grown_;
+  current_ = current_ || has_heard_enough();
+  return may_start_board();
 }
 
 std::vector<Alarm> DirectoryCopy::alarms() const {
@@ -139,7 +142,14 @@ std::vector<Alarm> DirectoryCopy::alarms() const {
 
 bool DirectoryCopy::has_heard_enough() const {
   if (grown_ || stands_aside() || must_not_found() || peers_.hears_of_later_copy()) return false;
-  if (has_followed_ || excused_) return true;
+  const auto was_overridden = [this](const NodeName& node) {
+    return peers_.of(node) != nullptr && peers_.is_partner(node) &&
+           peers_.of(node)->does_without_notes;
+  };
+  if (has_followed_ || excused_ || does_without_notes_ ||
+      std::ranges::any_of(directory_.members(), was_overridden)) {
+    return true;
+  }
   if (office_ != 0 || peers_.has_heard_of_a_board()) {
     const std::vector<NodeName> members = directory_.members();
     const size_t heard = std::ranges::count_if(members, std::bind_front(&Roster::is_up, &roster_));

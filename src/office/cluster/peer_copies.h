@@ -25,6 +25,7 @@ struct CopyReport {
   uint64_t office = 0;       // as on its latest board
   bool is_recorded = false;  // as in DirectoryCopy
   uint64_t list_digest = 0;
+  bool does_without_notes = false;  // as in DirectoryCopy
 };
 
 // A report as it is sent. A rival reads only what follows `report`.

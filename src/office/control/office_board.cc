@@ -168,6 +168,7 @@ bool OfficeBoard::can_stand_in() const {
 
 Status OfficeBoard::override_quorum() {
   if (roster_.is_in_step()) return refused("the directory does not wait on {}", self_);
+  if (!has_started_ && copy_.do_without_notes()) start();
   if (!has_started_) {
     return refused("{} has no board to go on from. Start most of the office's nodes", self_);
   }
