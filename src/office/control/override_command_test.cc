@@ -17,7 +17,11 @@ void restart_all_without_a_board(World& world, const NodeName& but = {}) {
   const std::vector<NodeName> all = world.up();
   for (const NodeName& node : all) world.kill(node);
   for (const NodeName& node : all) {
-    ASSERT_EQ(world.machine(node).disk.remove("/data/board"), ok());
+    fake::Disk& disk = world.machine(node).disk;
+    ASSERT_EQ(disk.remove("/data/board"), ok());
+    Directory directory = DirectoryCopy::load(disk, "/data", {}).value();
+    directory.format_level = kFormatsOf041;
+    ASSERT_EQ(DirectoryCopy::save(disk, "/data", directory), ok());
     if (node != but) world.start(node);
   }
 }
