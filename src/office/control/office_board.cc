@@ -54,7 +54,7 @@ OfficeBoard::OfficeBoard(Environment environment, const OfficeOptions& options, 
 // A lone node that has its directory founds a damaged board anew. Its chains are then inherited, so
 // no read goes back.
 Status OfficeBoard::load() {
-  if (const Status loaded = node_.load(); !loaded.ok()) {
+  if (Status loaded = node_.load(); !loaded.ok()) {
     if (!is_damage(loaded) || copy_.get().version == 0) return loaded;
     log::warning("{}. The board begins again from the directory", message_of(loaded));
     // At once, so that a crash leaves no earlier board.
