@@ -164,7 +164,12 @@ TEST(ResumedPlant, OneThatIsShownAndStillSendsIsNotGivenUpForTheDeadOne) {
 
   // The dead one's files had ended, so the ruling keeps to the living plant and may admit those.
   EXPECT_TRUE(world.chain().report.successor.value().contested);
-  ASSERT_EQ(rule(world, "new-lineage", "before", "order"), ok());
+  EXPECT_THAT(message_of(rule(world, "new-lineage", "before", "order")),
+              testing::EndsWith("use --accept old-gap"));
+  std::map<std::string, std::string> ruling = kRuling;
+  ruling["order"] = "before";
+  ruling["accept"] = "old-gap";
+  ASSERT_EQ(world.run("new-lineage", ruling).status(), ok());
   EXPECT_TRUE(world.catches_up());
   world.deliver(last_file);
   world.run_for(15s);
