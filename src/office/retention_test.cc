@@ -226,7 +226,7 @@ TEST(Retention, ADeathJustAsAFileExpiresBesideADiskThatHangsStopsNoRead) {
   EXPECT_EQ(world.read_on("o1").status(), ok());
 }
 
-TEST(Retention, AShorterOneIsConfirmedWhileTwoVotersAreFull) {
+TEST(Retention, AShorterOneIsConfirmedWhileTwoKeepersAreFull) {
   World world({.nodes = 3});
   world.run_for(5s);
   for (const char* name : {"o1", "o2"}) fill_disk(world, name);

@@ -147,7 +147,7 @@ TEST(Directory, ASourceIsEnrolledAndItsKeyRevokedWithoutARestart) {
   EXPECT_TRUE(world.any().directory().sources.at("s09").keys.empty());
 }
 
-TEST(Directory, ItSurvivesTheLossOfAllItsVotersDisks) {
+TEST(Directory, ItSurvivesTheLossOfThreeKeepersDisks) {
   World world({});
   world.run_for(3s);
   ASSERT_EQ(world.run("enrol", {{"source", "s09"}, {"key", World::key_of("s09")}}).status(), ok());
