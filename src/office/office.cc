@@ -16,7 +16,7 @@ constexpr std::string_view kUnprovenChannel = "office-reports-unproven";
 constexpr uint64_t kTicksPerSurvey = 8;
 constexpr uint64_t kTicksPerDiskCheck = 20;
 constexpr Duration kCommandTimeout = 8s;
-constexpr Duration kClerkPatience = 1800ms;  // outlasts an election
+constexpr Duration kClerkPatience = 4s;  // outlasts an election on busy machines
 constexpr int kClerksTriedMax = 3;
 // The roster's clock moves once a report, and a last report may still be on its way.
 constexpr Duration kSilenceUnseen = 2 * Roster::kReportEvery;
