@@ -7,6 +7,8 @@ namespace {
 
 // A chain that gains series all the time is visited meanwhile.
 constexpr Duration kFetchPause = 200ms;
+// Each fetch waits for the holder's loop, and a thousand chains may be due at once.
+constexpr uint32_t kLanesPerHolder = 8;
 
 }  // namespace
 
@@ -55,7 +57,7 @@ std::vector<uint32_t> ChainPicker::pick(const Outlook& outlook, const NameMatch&
   return picked;
 }
 
-// Each holder has a lane, so that a silent one delays only its own chains.
+// Each holder has lanes of its own, so that a silent one delays only its own chains.
 void ChainPicker::fetch_later(const SourceLocation& location, const ShownPoint& point,
                               Coverage& coverage) {
   if (coverage.next_fetch_at == Duration::max() || index_.is_full() || location.replicas.empty() ||
@@ -66,10 +68,11 @@ void ChainPicker::fetch_later(const SourceLocation& location, const ShownPoint& 
   if (point.ruling != coverage.ruling) coverage.known = 0;
   TermsRequest request{{location.source, point}, coverage.catalog_id, coverage.known};
   const std::string& url = location.replicas[coverage.failures % location.replicas.size()].url;
-  threads_.run({fmt::format("{:15}{}", "names", url), Priority::query},
-               [this, url, request = std::move(request), &coverage]() mutable {
-                 fetch(url, std::move(request), coverage);
-               });
+  threads_.run(
+      {fmt::format("{:15}{} {}", "names", url, coverage.number % kLanesPerHolder), Priority::query},
+      [this, url, request = std::move(request), &coverage]() mutable {
+        fetch(url, std::move(request), coverage);
+      });
 }
 
 void ChainPicker::fetch(const std::string& url, TermsRequest request, Coverage& coverage) {

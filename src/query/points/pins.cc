@@ -1,5 +1,7 @@
 #include "query/points/pins.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <condition_variable>
 
 namespace weir {
@@ -63,24 +65,37 @@ std::vector<KeptPins::Pin> KeptPins::read(std::span<const ChainAt* const> chains
   std::vector<Pin> pins;
   pins.reserve(chains.size());
   std::vector<WantedPin> missed;
+  // The visits of one exchange may all want the same chains, and each pin costs the loop.
+  absl::flat_hash_map<std::string_view, size_t> last_missed;
+  std::vector<size_t> awaited;  // for each pin that is null, its place in `missed`
   std::unique_lock lock(mutex_);
   for (const ChainAt* chain : chains) {
-    if (pins.emplace_back(find(*chain, now)) == nullptr)
+    if (pins.emplace_back(find(*chain, now)) != nullptr) continue;
+    const auto [last, is_new] = last_missed.try_emplace(chain->source);
+    if (is_new || missed[last->second].point != chain->point) {
+      last->second = missed.size();
       missed.push_back({chain->source, chain->point});
+    }
+    awaited.push_back(last->second);
   }
   lock.unlock();
   if (missed.empty()) return pins;
 
-  std::vector<Result<PinnedSource>> fresh =
-      pin_each(runtime_, sources_, std::move(missed), kVisitWaitMax);
+  std::vector<Result<PinnedSource>> outcomes = pin_each(runtime_, sources_, missed, kVisitWaitMax);
+  std::vector<Pin> fresh(missed.size());
   std::vector<Kept> replaced;  // to be destroyed without the lock
+  const Duration pinned_at = monotonic_now();
   const std::scoped_lock relock(mutex_);
-  for (size_t index = 0, next = 0; index < pins.size(); ++index) {
-    if (pins[index] != nullptr || !fresh[next++].ok()) continue;
-    pins[index] = std::make_shared<const PinnedSource>(*std::move(fresh[next - 1]));
-    Recent& recent = kept_[chains[index]->source];
-    if (recent[0].point != chains[index]->point) std::swap(recent[0], recent[1]);
-    replaced.push_back(std::exchange(recent[0], {chains[index]->point, now, pins[index]}));
+  for (size_t index = 0; index < missed.size(); ++index) {
+    if (!outcomes[index].ok()) continue;
+    fresh[index] = std::make_shared<const PinnedSource>(*std::move(outcomes[index]));
+    const ShownPoint& point = missed[index].point.value();
+    Recent& recent = kept_[missed[index].source];
+    if (recent[0].point != point) std::swap(recent[0], recent[1]);
+    replaced.push_back(std::exchange(recent[0], {point, pinned_at, fresh[index]}));
+  }
+  for (auto next = awaited.begin(); Pin & pin : pins) {
+    if (pin == nullptr) pin = fresh[*next++];
   }
   return pins;
 }

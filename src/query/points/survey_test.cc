@@ -172,6 +172,23 @@ TEST_F(SurveyTest, AChainThatHangsDelaysNoStatementThatNamesAnother) {
   EXPECT_EQ(slow.wait_for(0s), std::future_status::timeout);
 }
 
+TEST(KeptPins, VisitsThatWantOneChainAtOnePointShareItsPin) {
+  const Chain chain = SurveyTest::make_chain();
+  const Holding early(chain, 1);
+  const Holding late(chain);
+  Replica replica(late.snapshot());
+  ThreadRuntime runtime;
+  runtime.start();
+  KeptPins kept(runtime, replica);
+  const ChainAt before{"a", point_of(*early.snapshot())};
+  const ChainAt after{"a", point_of(*late.snapshot())};
+  const ChainAt other{"b", after.point};
+  const auto pins = kept.read(std::array{&before, &other, &before, &after, &other, &after});
+  EXPECT_THAT(pins, ElementsAre(pins[2], pins[4], pins[0], pins[5], pins[1], pins[3]));
+  EXPECT_EQ(replica.pin_count, 3);
+  runtime.stop();
+}
+
 TEST_F(SurveyTest, ACrowdGetsEachItsOwnAnswer) {
   std::vector<std::future<SurveyAnswer>> crowd(16);
   for (size_t index = 0; index < crowd.size(); ++index) {

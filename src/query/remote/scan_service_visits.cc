@@ -9,6 +9,8 @@ namespace weir {
 namespace {
 
 constexpr SeriesId kSeriesPerTermsReply = 20'000;
+// Until the names have come, each statement visits their chain, which makes the loop slower still.
+constexpr Duration kTermsWaitMax = 15s;
 // The last minute of a series takes about 15 kB.
 constexpr size_t kSeriesCacheBytes = size_t{128} << 20;
 
@@ -136,8 +138,10 @@ Result<VisitsReply> ScanService::visit_here(const VisitsRequest& request) {
 }
 
 Result<TermsReply> ScanService::terms_here(const TermsRequest& request) {
-  const KeptPins::Pin pinned = kept_pins_.read(std::array{&request.chain}).front();
-  if (pinned == nullptr) return unavailable("this replica lacks the point");
+  const auto& [source, point] = request.chain;
+  const Result<PinnedSource> pinned =
+      std::move(pin_each(runtime_, sources_, {{source, point}}, kTermsWaitMax).front());
+  WEIR_TRY(pinned.status());
   const Snapshot& snapshot = *pinned->snapshot;
   TermsReply reply{.catalog_id = catalog_id_of(snapshot)};
   const SeriesId count = snapshot.series_count();
