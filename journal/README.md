@@ -122,6 +122,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [Small queries: one series over a range](small-queries.md)
 - [Halving what a small query costs the office](small-query-cost.md)
 - [Small statements stay in the node](small-statements.md)
+- [Reading at the board's points](reading-at-points.md)
 - [Windows over each series as a stream](window-streams.md)
 - [One exchange with each node](many-sources.md)
 - [Crowds: connections without threads, and workers in order](crowds.md)
