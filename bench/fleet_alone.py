@@ -8,6 +8,7 @@ report's shares of processor time are the whole machine's, and round trips are n
 
 import argparse
 import os
+import signal
 import subprocess
 import sys
 import tempfile
@@ -15,10 +16,15 @@ import time
 from collections.abc import Iterable
 from pathlib import Path
 
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+
+from fleet_site import host_of, read_fleet  # noqa: E402
+from harness import Cluster, wait_until  # noqa: E402
+
 FLEET = [sys.executable, "-B", str(Path(__file__).with_name("fleet.py"))]
 # When the script ends, so does all that it has started.
 APART = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
-SETTINGS = ["budget.catch_up=fastest", "link.share=0.98"]
+SETTINGS = ["budget.catch_up=fastest", "link.share=0.98", "office.replace_after=10s"]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -32,6 +38,7 @@ def parse_arguments() -> argparse.Namespace:
         "--running", type=float, default=100, help="seconds before the links return"
     )
     parser.add_argument("--watch", type=float, default=110, help="and after it, at least")
+    parser.add_argument("--lose-node", action="store_true", help="afterward, and time the copying")
     parser.add_argument("--dir", help="where to make the run's folder, which is then removed")
     parser.add_argument("--out", type=Path, required=True, help="for logs and measurements")
     return parser.parse_args()
@@ -59,8 +66,35 @@ def add_host(number: int, port_mbit: float) -> tuple[str, list[str]]:
     return address, inside
 
 
+def received_bytes(hosts: list[str]) -> list[int]:
+    """What the switch has passed to each."""
+    rows = (row.replace(":", " ").split() for row in Path("/proc/net/dev").read_text().splitlines())
+    sent = {row[0]: row[9] for row in rows if row[0].startswith("to")}
+    return [int(sent["to" + host.rpartition(".")[2]]) for host in hosts]
+
+
+def time_replacement(options: argparse.Namespace, fleet: Cluster) -> None:
+    """From the moment at which a first new replica copies, until all chains have three again."""
+    lost = fleet.office.pop()
+    [pid_file] = (options.out / host_of(lost)).glob("office-*.pid")
+    os.kill(int(pid_file.read_text()), signal.SIGKILL)
+
+    def replicas() -> list[dict[str, str]]:
+        return [one for c in fleet.office[0].status()["chains"] for one in c["replica_details"]]
+
+    wait_until(lambda: any(one["state"] == "joining" for one in replicas()), "a new replica", 120)
+    hosts = list(map(host_of, fleet.office))
+    began, before = time.monotonic(), received_bytes(hosts)
+    wait_until(lambda: all(one["state"] == "open" for one in replicas()), "the copies", 900)
+    took = time.monotonic() - began
+    port_bytes = took * options.port_mb * 1e6 / options.scale
+    shares = [f"{(now - was) / port_bytes:.0%}" for was, now in zip(before, received_bytes(hosts))]
+    print(f"a lost node's chains were copied in {took:.1f} s; of each port that took", *shares)
+
+
 def run_job(options: argparse.Namespace, folder: Path) -> None:
     run("ip link add name switch up type bridge")
+    run("ip address add 10.0.0.254/24 dev switch")
     count, port_mbit = options.office + options.substations, 8 * options.port_mb / options.scale
     hosts = dict(add_host(number, port_mbit) for number in range(1, count + 1))
     office, sites = list(hosts)[: options.office], list(hosts)[options.office :]
@@ -89,6 +123,8 @@ def run_job(options: argparse.Namespace, folder: Path) -> None:
     drive = [f"--at={time.time() + options.running}", f"--mbit={mbit}", f"--watch={options.watch}"]
     step("drive", dict.fromkeys(sites, drive))
     subprocess.run([*fleet, "report", *(options.out / host for host in hosts)], check=True)
+    if options.lose_node:
+        time_replacement(options, read_fleet(folder / "sites"))
 
 
 def main() -> None:
