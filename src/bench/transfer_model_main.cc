@@ -47,7 +47,9 @@ struct Design {
   size_t doors = 2;
   Third third = Third::spare;
   size_t spans_under_way = 32;
-  size_t copies = 2;  // that make a span visible
+  size_t copies = 2;               // that make a span visible
+  bool spares_busy_doors = false;  // a node that more chains wait for than its peer is no door
+  bool gateway_helps = false;      // the second copy may also come from the gateway
 };
 
 class Model {
@@ -76,7 +78,7 @@ class Model {
         offer_more(chain);
         return ok();
       };
-      ports_[chain.name] = {.out = 280e6, .withheld = usual(), .lend = lend};
+      ports_[chain.name] = {.out = 435e6, .withheld = usual(), .lend = lend};
       solve(chain);
     }
     if (shape.fault == "slow") {
@@ -159,11 +161,22 @@ class Model {
                                  std::move(done));
   }
 
+  size_t waiting_for(size_t node) const {
+    return std::ranges::count_if(chains_, [&](const Chain& chain) {
+      return chain.current_at == 0s && chain.ranked.size() >= 2 &&
+             (chain.ranked[0]->node == node || chain.ranked[1]->node == node);
+    });
+  }
+
   void offer_more(Chain& chain) {
     std::vector<size_t> doors;
     doors.reserve(chain.ranked.size());
     for (const Replica* replica : chain.ranked) doors.push_back(replica->node);
     doors.resize(std::min(doors.size(), design_.doors));
+    if (design_.spares_busy_doors && doors.size() == 2 &&
+        waiting_for(doors[0]) != waiting_for(doors[1])) {
+      doors = {std::ranges::min(doors, {}, [this](size_t node) { return waiting_for(node); })};
+    }
     while (!chain.waiting.empty() && chain.offers.size() < design_.spans_under_way) {
       const std::optional<size_t> door = chain.spreader.choose(doors, now());
       if (!door) return;
@@ -221,6 +234,8 @@ class Model {
         if (peer != &replica && (lends || peer->has.contains(span)))
           holders.push_back({ports_.carrier_of(name_of(replica.node)), name_of(peer->node)});
       }
+      if (design_.gateway_helps && !is_third && offer != chain.offers.end())
+        holders.push_back({ports_.carrier_of(name_of(replica.node)), chain.name});
       Fetcher::Fetch& running = replica.fetches[span];
       running.set_holders(holders);
       if (running || holders.empty()) continue;
@@ -300,6 +315,8 @@ weir::Status weir::run_benchmark(const std::vector<std::string>& arguments) {
            Design{"Two doors, the laggard yields", 2, spare},
            Design{"Three doors, the laggard yields", 3, spare},
            Design{"The gateway's cache is the second copy", 2, spare, 32, 1},
+           Design{"The less busy of two is the door", 2, spare, 32, 2, true},
+           Design{"The gateway helps with the second copy", 2, spare, 32, 2, false, true},
        }) {
     if (arguments.size() < 5 || std::string_view(design.name).starts_with(arguments[4]))
       transfer::Model(shape, design).run();
