@@ -113,7 +113,8 @@ struct SpanExchange::State {
     context.copy_rollups = lifetime.guard(
         [&chain](std::vector<std::string> names, bool would_make, Callback<Status> done) {
           names.resize(std::min(names.size(), exchange::kItemsMax));
-          chain.rollups->copy({.rollups = std::move(names)}, would_make, std::move(done));
+          chain.rollups->copy({.rollups = std::move(names), .urgency = transfer::Urgency::spare},
+                              would_make, std::move(done));
         });
   }
 
