@@ -369,6 +369,30 @@ TEST_F(AfterAGatewaysDiskOverflowed, AResendAtFullRateWorksTheFirstTimeToo) {
   EXPECT_TRUE(comes_to_show(world_.plant().store().position(), 90s));
 }
 
+// The link is 17 times as fast as the WAN, and the gap over three times the gateway's disk.
+class BehindANarrowWan : public ThroughAGateway {
+ protected:
+  BehindANarrowWan()
+      : ThroughAGateway(
+            {},
+            {.nodes = 3, .budget = {.outage = 20s, .catch_up = 4s, .outages = 1, .link_mbit = 8}}) {
+  }
+};
+
+TEST_F(BehindANarrowWan, OneResendAtFullRateHealsAGapThatNoCacheCouldHold) {
+  constexpr uint64_t kDiskBytes = 1'500'000;
+  gateway_.machine.disk.faults.capacity_bytes = kDiskBytes;
+  blind_for(260s);
+  world_.plant().rows_per_tick = 4;
+  gateway_.wan().bytes_per_s = 60e3;
+  ASSERT_TRUE(world_.reaches(ChainState::halted));
+  const uint64_t gap_bytes = world_.plant().store().stats().file_bytes;
+  ASSERT_GT(gap_bytes, 3 * kDiskBytes);
+  world_.resend_what_alarms_ask_for();
+  const Duration on_the_wan = from_seconds(static_cast<double>(gap_bytes) / 60e3);
+  EXPECT_TRUE(comes_to_show(world_.plant().store().position(), 4 * on_the_wan));
+}
+
 TEST_F(AfterAGatewaysDiskOverflowed, AResendAtTheAdvisedRateWorksTheFirstTime) {
   // The gap is larger than the disk, so no gateway could take it at the diode's rate.
   const auto advice = [&] { return world_.chain().report.alarms.at(0); };
