@@ -72,6 +72,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [From the diode to the replicas](intake.md)
 - [Whole spans to two replicas](door.md)
 - [One transfer for everything that moves spans](one-transfer.md)
+- [The end of a catch-up](the-end-of-a-catch-up.md)
 - [Solving once, in a gateway](gateway.md)
 - [What a gateway costs, and what it sends](gateway-costs.md)
 - [Office replicas without a leader](office-replicas.md)

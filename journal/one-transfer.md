@@ -51,7 +51,7 @@ Each backlog is 85% solved after 79 s, and whole after 82 s, which is the limit.
 | The gateway's cache is the second copy | 89, 93 | 91, 114 | 89, 93 | 87, 187 |
 
 - Letting all three fetch gains the most. A second door and the laggard's yielding each gain a few seconds beside slow machines. The courier's bound gains nothing here, where storing a span takes 150 ms.
-- **With six nodes, yielding costs the third copies 88 s to gain 2.** Letting them use a port that keeps up took them only from 200 s to 184. We suspect their two connections to each holder, which all of a node's third copies share. That is untested.
+- **With six nodes, yielding costs the third copies 88 s to gain 2.** Letting them use a port that keeps up took them only from 200 s to 184. The cause was [their two connections to each holder](the-end-of-a-catch-up.md).
 - What remains above the limit fits the rush. A node with two replicas must take 2.9 GB after the last packet, which is 10 s at its port.
 - **The gateway's cache as the second copy** gains 1 to 3 s, and bounds what an idle node as the second copy could gain. A chain would then be readable at one replica only, and would go back if that died. We did not build either.
 
@@ -73,27 +73,55 @@ Each backlog is 85% solved after 79 s, and whole after 82 s, which is the limit.
 A backlog of 0.67 GB through a gateway into three nodes cost the office 15.6 CPU-s a GB, for an aim of 11, and all rows were equal. That was at a load of 200, with the live data of 32 s, and before spans were hashed as they came.
 Each replica that was no door fetched each byte once, and pulled none. The old and new ways have not been timed in turn.
 
-## The switch is built, and is not in use
+## The switch
 
-Commits 597d3f3b to a8ffa58d move backlogs, third copies and both window fetches to the transfer, and delete what that replaces. They also end a leak: today any gateway's token can fetch any chain's recent spans.
-Commit b4b131e4 takes them out again, because three of the office's tests fail with them.
+Commits 597d3f3b to a8ffa58d moved backlogs, third copies and both window fetches to the transfer. They also ended a leak: any gateway's token could fetch any chain's recent spans.
+Commit b4b131e4 took them out again, because three tests failed, and 530e2a98 brought them back. The transfer was the cause of none of the three. It only changed their timing.
 
-| Test | What is known |
+| Test | Cause |
 |---|---|
-| `AResendAtFullRateWorksTheFirstTimeToo` | It fails on all seven seeds tried. The WAN is full for 36 s, and 336 positions of the gap then never come, though the cache has room. Probably the last encore passed while the cache was full. One door, and the courier's old rules for live spans, do not help |
-| `StormInAPendingRuling`, seed 17 | A ruling is not carried out. It passed on three earlier bases. Not traced |
-| `AnEarlierOneIsKeptThoughALaterOneIsShown` | It fails on half of eight other seeds, with or without the switch. The first `admit` leaves out a run that a second one takes |
+| `AResendAtFullRateWorksTheFirstTimeToo` | [A gateway kept delivered spans in place of a resend](bugs/link/a-gateway-kept-delivered-spans-in-place-of-a-resend.md). We had guessed that the cache was full of spans that the office lacked |
+| `AnEarlierOneIsKeptThoughALaterOneIsShown` | [`admit` left out a run](bugs/forks/admit-left-out-a-run.md) |
+| `StormInAPendingRuling`, seed 17 | It passed again before we traced it, on a base that has commit 9e1669b7, which lets a pending ruling wait for a proof |
 
-Before its last commit, the switch passed 100 seeds of the simulator, the storms with gateways and liars, and the tests of slow offices on real processes.
+The simulator still finds the planted bug `trust-a-gateways-sealed-proof`, in 3 of 60 seeds of its story. [The end of a catch-up](the-end-of-a-catch-up.md) has the work on its last seconds.
 
-## What is left, in order
+## Repairs, moves, compacted files and pools
 
-1. **Revert b4b131e4,** and mend those three. Then time the old and new ways in turn, and check that the simulator still finds the planted bug `trust-a-gateways-sealed-proof`.
-2. **Third copies on few nodes**, as above. Try more spare pieces to a holder while the port is not crowded.
-3. **`store/exchange`'s downloads**, which carry repairs, moves and compacted files. Keep its listing, and replace `Download`, `PeerFlow` and the chunks by a fetch for each item. `Sink` needs a form that writes to a draft or to memory.
-   Plants upgrade one node at a time, so theirs needs a carrier that speaks today's `ChunkOf` with an added length, and pieces of at most 1 MiB. An office uses its port. `ThirdCopy`'s pause then becomes `Urgency::spare`.
-4. **The pool's chunks.** `PoolSurvey` lists the files already, and needs their sizes.
-5. **Rollups**, as a further kind of item that the compactor lends.
-6. **Large live spans**, as offers. `send_bulk`, `PacedWriter` and `LivePace` then go.
-7. **The last reads.** A door still hashes a span that its own node has solved, though the shelf has its digest. Each replica reads a span once more for its checksums, which a sink's observer could do.
-8. `hand_over` and old imports move packets and not spans, and go with the code that they serve.
+The exchange between replicas had its own chunks, repeats and window, and the pool had others. Both now only list what is to be copied.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| A file's name | Its fingerprint, so that both peers send a part of it. A stub or a ledger comes only from the peer that listed it | The serial of the listing peer's file, which no other peer has |
+| A plant beside a node of 0.4.1 | Each answer says whether its sender has the transfer. If not, a carrier in `compat` speaks the old chunks | The old request with a length added. An old node sends 1 MiB for each piece of 8 KiB, and at 100 Mbit/s the window would never open |
+| A third copy | It is spare for as long as it used to pause | |
+
+`bench/fleet_alone.py --office 6 --substations 8 --scale 100 --port-mb 800 --lose-node` lost a node with four replicas. Four other nodes each took one, at 79 to 88% of their ports, counted until the new replicas were open.
+The fifth had none to take. That is one run on capped ports, so it does not show what disks or processors allow.
+
+Connections to a peer now stay open for 100 s in place of 10. A profile of the steady state had shown over 3% of the office in handshakes, once for each seal. The gain was not measured again.
+
+**It costs a slow start.** The old chunks began with 32 MiB under way, and a window now begins at 16 KiB. At a round trip of 200 ms the first 24 MB take 4.5 s in place of under 1 s, in virtual time, where TCP has no slow start of its own.
+A peer that dies in the middle of a file ends a pull after 10 s, and not 3. An office replica turns to its other peer after 1 s, as before.
+
+## The office's processor time
+
+A backlog of 1 GB through a gateway into three nodes cost 13.6 and 14.2 CPU-s a GB, at a load of about 100 and with 20 s of live data. The aim is 11.
+
+| By thread | | By code | |
+|---|---|---|---|
+| fetching pieces: decrypting, hashing and writing | 38% | the kernel | 42% |
+| lending them | 13% | OpenSSL | 25% |
+| connections for messages and queries | 18% | Weir | 20% |
+| the loops | 9% | the C library, mostly copies | 9% |
+| reading each span back for its checksums | 3% | | |
+
+We had meant to check a span's checksums as its pieces come. That could gain at most those 3%, so we did not. AES-128 was 3% quicker than AES-256 here, which is under 1% of the whole. The kernel has no TLS, so `sendfile` cannot be used.
+At full size, fetching took 5.3 CPU-s a GB, for 1.7 here. Those machines' network runs on the same threads, and memory that they touch for the first time is dear.
+
+## What is left
+
+- **Large live spans** still go as messages, so `send_bulk`, `PacedWriter` and `LivePace` remain. They could be offered like sealed spans. The reader of paced messages must stay for plants of 0.4.1.
+- **`ThirdCopy::gives_way`** can go. The fetcher bounds the wait by itself, so a third copy can simply be spare.
+- **Plants** carry their pieces as messages. Sockets of their own would take those bytes off the loop.
+- `hand_over` and old imports move packets and not spans, and go with the code that they serve.
