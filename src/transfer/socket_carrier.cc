@@ -6,10 +6,13 @@ namespace weir::transfer {
 namespace {
 
 // The fetcher cancels a piece long before this.
-constexpr Duration kSocketTimeout = 1min;
+constexpr Duration kSocketTimeout = 2min;
 // A receiver that is still fetching asks again within this time, and finds the thread awake.
 constexpr Duration kNextRequestWithin = 200ms;
 constexpr Duration kIdleKeptFor = 10s;
+// A chain's seals come once a minute, and each would otherwise cost several TLS handshakes.
+constexpr Duration kDialledKeptFor = 100s;
+static_assert(kDialledKeptFor + kIdleKeptFor < kSocketTimeout);
 constexpr size_t kIdleLinesMax = 24;
 
 }  // namespace
@@ -93,6 +96,12 @@ void SocketCarrier::begin(const std::string& holder, const PiecePtr& piece,
                        runtime_.post([this, holder, socket = std::move(socket)]() mutable {
                          put_back(holder, std::move(socket));
                        });
+                     } else {
+                       // If the holder has lost its power, each would fail a piece in its turn.
+                       runtime_.post([this, holder] {
+                         if (lines_.contains(holder) && directory_(holder))
+                           lines_[holder].idle.clear();
+                       });
                      }
                      piece->end(std::move(outcome));
                    });
@@ -120,9 +129,9 @@ void SocketCarrier::sweep_later() {
   if (std::exchange(is_sweeping_, true)) return;
   runtime_.after(kIdleKeptFor / 2, [this] {
     for (auto& [holder, lines] : lines_) {
-      std::erase_if(lines.idle, [this](const Line& line) {
-        return runtime_.now() - line.idle_since >= kIdleKeptFor;
-      });
+      const Duration kept_for = directory_(holder) ? kDialledKeptFor : kIdleKeptFor;
+      std::erase_if(lines.idle,
+                    [&](const Line& line) { return runtime_.now() - line.idle_since >= kept_for; });
       std::erase_if(lines.waiting, [](const std::weak_ptr<Piece>& one) { return one.expired(); });
     }
     std::erase_if(lines_, [](const auto& lines) {
