@@ -58,7 +58,3 @@ A lone node's log has no such entry, and is always read.
 | a test with a hanging disk | A command was never answered | The clerk waited for its own copy to be saved. Only a lone node needs that |
 
 A wrong guess: that a dead node stops being a keeper after 10 s. In an office of six it stays one until a second dies, since six keepers become four and never five.
-
-## Left to do
-
-The replicated log still has what only the office used: `testament` and `inherit`, `idle_heartbeat_ticks`, `detects_reverts`, the public `doubt_disk`, and `room_bytes` down to `RecordLog`. All of that can be deleted.

@@ -22,8 +22,6 @@ constexpr size_t kBufferBytesMax = size_t{64} << 10;
 constexpr size_t kSparesMax = 6;
 // A disk with room for fewer segments than this gets its space back.
 constexpr uint64_t kFreeSegmentsMin = 128;
-// On a fuller disk the log takes no more room, and stays in the segment that has some.
-constexpr uint64_t kFreeRoomsMin = 4;
 
 constexpr uint32_t kRecordTag = 0x43455257;  // "WREC"
 constexpr uint32_t kMarkTag = 0x4e595357;    // "WSYN": follows a sync, until a record replaces it
@@ -148,30 +146,11 @@ Status RecordLog::recover(Visitor visit) {
     WEIR_TRY(remove_segment(firsts.back()));
   }
   if (segments_.empty()) return begin_segment(1);
-  return ends_in_room() ? sync_newest() : cut_newest();
+  return cut_newest();
 }
 
 bool RecordLog::has_free(uint64_t bytes) const {
-  return bytes == 0 || fs_.space(options_.folder).value_or(DiskSpace{}).free_bytes >= bytes;
-}
-
-void RecordLog::hold_room() {
-  const Segment& segment = segments_.back();
-  const uint64_t wanted = segment.end + options_.room_bytes;
-  const uint64_t size = segment.file->size().value_or(wanted);
-  if (size >= wanted || !has_free(kFreeRoomsMin * options_.room_bytes)) return;
-  const std::string zeros(wanted - size + options_.room_bytes / 4, '\0');
-  segment.file->write(size, zeros).IgnoreError();  // tried again after the next sync
-}
-
-// Whether only a mark and zeros follow the last record. Cutting those off would give the room away.
-bool RecordLog::ends_in_room() const {
-  const Segment& segment = segments_.back();
-  const uint64_t from = segment.end + sizeof(Frame);
-  const uint64_t size = options_.room_bytes == 0 ? 0 : segment.file->size().value_or(0);
-  if (size <= from || !damage_.ok()) return false;
-  const Result<std::string> rest = segment.file->read(from, size - from);
-  return rest.ok() && rest->find_first_not_of('\0') == std::string::npos;
+  return fs_.space(options_.folder).value_or(DiskSpace{}).free_bytes >= bytes;
 }
 
 Result<std::vector<uint64_t>> RecordLog::list_segments() {
@@ -225,8 +204,7 @@ Status RecordLog::append(std::string_view head, std::string_view body) {
   const size_t size = head.size() + body.size();
   if (size > kRecordBytesMax) return too_large("a record of {} bytes", size);
   return attempt([&] {
-    if (segments_.back().end >= options_.segment_bytes && !segments_.back().offsets.empty() &&
-        has_free(kFreeRoomsMin * options_.room_bytes)) {
+    if (segments_.back().end >= options_.segment_bytes && !segments_.back().offsets.empty()) {
       WEIR_TRY(sync_newest());
       WEIR_TRY(begin_segment(next()));
     }
@@ -365,7 +343,6 @@ Status RecordLog::sync_newest() {
   write_frame(mark, {.tag = kMarkTag, .synced_end = static_cast<uint32_t>(synced_end_)},
               segment.first, segment.end);
   segment.file->write(segment.end, mark).IgnoreError();
-  if (options_.room_bytes > 0) hold_room();
   return ok();
 }
 

@@ -31,9 +31,6 @@ class RecordLog {
     std::function<void(std::shared_ptr<File>)> retire;
     // With `cut_at_damage`: a segment with a bad sector is damaged from its start.
     bool cut_at_bad_sector = false;
-    // At least this many zeros are kept behind the last record, so that appends go on for a while
-    // on a disk where no file can grow.
-    uint64_t room_bytes = 0;
   };
 
   // `record` is valid during the call only. An error ends `open` with that error.
@@ -86,8 +83,6 @@ class RecordLog {
   Result<std::vector<uint64_t>> list_segments();
   Status recover_segment(uint64_t first, bool newest, Visitor visit);
   bool has_free(uint64_t bytes) const;
-  void hold_room();
-  bool ends_in_room() const;
   Status begin_segment(uint64_t first);
   Status remove_segment(uint64_t first);
   Status retire_oldest_segment();

@@ -16,10 +16,8 @@ class Bench {
 
   Status open(bool cut_at_damage = false) {
     found.clear();
-    const RecordLog::Options options{.folder = "/log",
-                                     .segment_bytes = 200,
-                                     .cut_at_damage = cut_at_damage,
-                                     .room_bytes = room_bytes};
+    const RecordLog::Options options{
+        .folder = "/log", .segment_bytes = 200, .cut_at_damage = cut_at_damage};
     WEIR_ASSIGN(log, RecordLog::open(disk, options, [&](uint64_t number, std::string_view record) {
                   found[number] = record;
                   return ok();
@@ -37,19 +35,7 @@ class Bench {
   fake::Disk disk{scheduler};
   std::unique_ptr<RecordLog> log;
   Records found;
-  uint64_t room_bytes = 0;
 };
-
-TEST(RecordLog, GoesOnInItsRoomWhereNoFileCanGrowAlsoAfterARestart) {
-  Bench bench;
-  bench.room_bytes = 2000;
-  bench.fill(1);
-  bench.disk.faults.capacity_bytes = 1;
-  for (int start = 0; start < 3; ++start) bench.fill(10);
-  bench.disk.lose_power();
-  ASSERT_EQ(bench.open(), ok());
-  EXPECT_EQ(bench.found.size(), 31);
-}
 
 TEST(RecordLog, KeepsRecordsOfEverySizeAcrossSegments) {
   Bench bench;
@@ -160,7 +146,6 @@ void work_until_failure(Bench& bench, Records& written, size_t& synced) {
 TEST(RecordLog, CrashesAndFailedSyncsKeepAPrefixWithAllThatWasSynced) {
   for (uint64_t seed = 0; seed < 1000; ++seed) {
     Bench bench(seed);
-    bench.room_bytes = seed < 500 ? 0 : 300;
     ASSERT_TRUE(bench.open().ok());
     for (int round = 0; round < 8; ++round) {
       Records written = bench.found;

@@ -127,10 +127,6 @@ void BootGate::judge(const Point& own_synced, bool overridden) {
     } else if (const std::optional<Point> floor = floor_among_three(highest, own_synced)) {
       floor_ = floor;
       asking_ = false;
-    } else if (predecessor_ && waiting_for().size() == 1) {
-      floor_ = std::ranges::max(highest, predecessor_->last, {}, &Point::rank);
-      highest_term_ = std::max(highest_term_, predecessor_->term);
-      asking_ = false;
     }
   }
   open_ = heard() && own_synced.rank() >= floor_->rank();

@@ -42,9 +42,6 @@ class BootGate {
   void forget(const NodeName& peer) { answers_.erase(peer); }
   // While a lone answer may be from such a machine, even a voted-out peer must be heard.
   void set_wary(bool wary) { wary_ = wary; }
-  // The last state of the voter whose place this one has taken, which stands in for one silent
-  // peer.
-  void inherit(const Answer& predecessor) { predecessor_ = predecessor; }
   // Whether both peers are of one history, and this node of another.
   bool is_outvoted() const;
   // The floor may be an entry that was never committed and is gone, so ask again now and then.
@@ -73,7 +70,6 @@ class BootGate {
   bool wary_ = false;
   std::map<NodeName, Answer> answers_;
   std::optional<std::map<NodeName, Answer>> first_answers_;
-  std::optional<Answer> predecessor_;
   Term highest_term_;
   std::optional<Point> floor_;
   bool open_ = false;

@@ -246,11 +246,6 @@ void Core::shut_gate() {
   probe();
 }
 
-void Core::inherit(const BootGate::Answer& predecessor) {
-  gate_.inherit(predecessor);
-  judge_gate();
-}
-
 void Core::send(const NodeName& to, decltype(Message::body) body) {
   outbox_.push_back({to, {term_, std::move(body)}});
 }

@@ -79,7 +79,6 @@ class Core {
   Status check_override() const;
   void override_gate();
   void shut_gate();
-  void inherit(const BootGate::Answer& predecessor);
 
   const Group& group() const { return group_; }
   const EntryLog& log() const { return log_; }

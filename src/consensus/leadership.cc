@@ -153,12 +153,7 @@ void Leadership::tick(bool disk_well, Condition own) {
     if (++follower.held_back_ticks >= kHeldBackTicksMax) follower.due = log_.last().position;
     // Entries that it has just confirmed, or will soon be sent, do a heartbeat's work.
     const bool in_touch = (std::exchange(follower.fed, false) || held_back) && has_all_sent;
-    const bool idle = follower.caught_up && follower.synced == log_.last().position &&
-                      committed_at_tick == follower.synced &&
-                      follower.silent_ticks <= follower.heartbeats_skipped + 1;
-    const int idle_skips = idle ? tuning_.idle_heartbeat_ticks - 1 : 0;
-    if (any_stops ||
-        ++follower.heartbeats_skipped > (in_touch ? kHeartbeatsSkippedMax : idle_skips)) {
+    if (any_stops || ++follower.heartbeats_skipped > (in_touch ? kHeartbeatsSkippedMax : 0)) {
       follower.heartbeats_skipped = 0;
       const bool is_spared = group_.is_voter(name) ? lets_voters_stop_ : !membership().is_wide();
       send(name, Heartbeat{log_.committed(), taken_from(name), health, advanced_at_,

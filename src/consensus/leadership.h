@@ -23,7 +23,6 @@ struct Tuning {
   Duration tick{};
   Duration vote_out_after{};
   size_t append_bytes_max = 0;
-  int idle_heartbeat_ticks = 1;
 };
 
 // How a node stands, by its own account. See Ack.

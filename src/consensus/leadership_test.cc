@@ -59,24 +59,6 @@ TEST_F(LeadershipTest, HoldsWritesWhileItVotesASilentNodeOutStepByStep) {
   EXPECT_EQ(log.last().position, Position{5});
 }
 
-TEST_F(LeadershipTest, AnIdleLeaderSparesTheHeartbeatsOfAFollowerThatAnswers) {
-  Leadership idle{group, {1s, 60s, 1000, 3}, {Term{4}, 99}, log, outbox};
-  std::map<NodeName, int> heartbeats;
-  for (int tick = -6; tick < 12; ++tick) {
-    if (tick == 0) heartbeats.clear();
-    idle.advance({now});
-    log.begin_write();
-    log.finish_write();
-    idle.tick(true, {});
-    for (const Outgoing& sent : std::exchange(outbox, {})) {
-      if (!std::holds_alternative<Heartbeat>(sent.message.body)) continue;
-      ++heartbeats[sent.to];
-      if (sent.to == "b") idle.on("b", Ack{log.last().position, log.last().position, true});
-    }
-  }
-  EXPECT_EQ(heartbeats, (std::map<NodeName, int>{{"b", 4}, {"c", 12}}));
-}
-
 TEST_F(LeadershipTest, WritersThatTookTurnsComeToShareOneCommit) {
   acknowledge("b", 2);
   propose(1);

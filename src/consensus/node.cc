@@ -53,8 +53,8 @@ ReplicatedLog::Node::Node(Environment environment, Options options, Application&
       replaced_at_(group_.voters.size()),
       data_channel_(options_.channel + "-data"),
       lane_("log " + options_.channel),
-      storage_(std::make_shared<raft::Storage>(environment, options_.folder, options_.segment_bytes,
-                                               options_.room_bytes)),
+      storage_(
+          std::make_shared<raft::Storage>(environment, options_.folder, options_.segment_bytes)),
       proposals_(environment.runtime.random() | 1),
       reverts_(environment.runtime, proposals_.proposer()),
       applied_at_(environment.runtime.now()),
@@ -119,8 +119,7 @@ void ReplicatedLog::Node::on_opened(bool cut_at_damage,
   }
   first_epoch_ = first_epoch_of(opened->stored);
   core_.emplace(group_,
-                raft::Tuning{options_.tick, options_.vote_out_after, options_.append_bytes_max,
-                             options_.idle_heartbeat_ticks},
+                raft::Tuning{options_.tick, options_.vote_out_after, options_.append_bytes_max},
                 opened->stored, environment_.runtime.random(), application_);
   if (!knows_replacements_.has_value())
     knows_replacements_ = core_->log().last().position > Position{};
@@ -314,18 +313,6 @@ Status ReplicatedLog::Node::override_gate() {
     open(true);
   }
   return ok();
-}
-
-std::optional<std::string> ReplicatedLog::Node::testament() const {
-  if (!core_ || stopped_ || !core_->gate().is_open()) return std::nullopt;
-  return tagged::encode(std::pair(core_->term(), core_->log().last()));
-}
-
-void ReplicatedLog::Node::inherit(std::string_view testament) {
-  const auto last = tagged::decode<std::pair<raft::Term, raft::Point>>(testament);
-  if (!core_ || !last.ok()) return;
-  core_->inherit({last->first, last->second});
-  wake();
 }
 
 // Events that are already queued get in first, and so share one round of messages and one sync.

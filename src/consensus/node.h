@@ -33,8 +33,6 @@ class ReplicatedLog::Node {
   Status hand_over(const NodeName& successor);
   Status override_gate();
   Status check_override() const;
-  std::optional<std::string> testament() const;
-  void inherit(std::string_view testament);
 
   LogRole role() const;
   bool holds_lease() const;

@@ -32,13 +32,10 @@ void ReplicatedLog::hear_stamp(const NodeName& voter, const Stamp& stamp) {
   node_->hear_stamp(voter, stamp);
 }
 
-void ReplicatedLog::doubt_disk() { node_->doubt_disk(); }
 void ReplicatedLog::shut_gate() { node_->shut_gate(); }
 Status ReplicatedLog::hand_over(const NodeName& successor) { return node_->hand_over(successor); }
 Status ReplicatedLog::override_gate() { return node_->override_gate(); }
 Status ReplicatedLog::check_override() const { return node_->check_override(); }
-std::optional<std::string> ReplicatedLog::testament() const { return node_->testament(); }
-void ReplicatedLog::inherit(std::string_view testament) { node_->inherit(testament); }
 LogRole ReplicatedLog::role() const { return node_->role(); }
 bool ReplicatedLog::holds_lease() const { return node_->holds_lease(); }
 Duration ReplicatedLog::log_time() const { return node_->log_time(); }

@@ -29,10 +29,6 @@ class ReplicatedLog {
     std::string channel = "log";  // this, and this with "-data" added
     // The heartbeat. An election starts after 8 or 9 silent ticks.
     Duration tick = 50ms;
-    // While nothing is being written, a follower that answers gets a heartbeat only this often.
-    int idle_heartbeat_ticks = 1;
-    // Off only if the transport carries stamps (revert_detector.h), and leads to `doubt_disk`.
-    bool detects_reverts = true;
     // Whether voters get new machines by `note_replaced`. A starting node may not know of that,
     // and hear the old machine. So it gives a voted-out peer a second to answer, and with an empty
     // log it waits for that peer.
@@ -43,7 +39,6 @@ class ReplicatedLog {
     size_t cache_bytes_max = size_t{16} << 20;     // synced entries that stay in memory
     size_t append_bytes_max = size_t{1} << 20;     // entries that share a message
     uint64_t segment_bytes = uint64_t{16} << 20;
-    uint64_t room_bytes = 0;  // as for RecordLog
   };
 
   class Application : public Herald {
@@ -129,9 +124,6 @@ class ReplicatedLog {
   // of a replaced machine, or of another lineage.
   Stamp stamp_for(const NodeName& voter) const;
   void hear_stamp(const NodeName& voter, const Stamp& stamp);
-  // This machine may have been put back to a snapshot. The node passes its gate again, and waiting
-  // proposals end as `unavailable`.
-  void doubt_disk();
   // The node takes no part until it has passed its gate again. From then on it serves only a leader
   // that has heard the notices (see Herald) which it or its peers have now.
   void shut_gate();
@@ -145,12 +137,6 @@ class ReplicatedLog {
   Status override_gate();
   // What that would answer.
   Status check_override() const;
-
-  // For a voter that hands its name to another machine: how far it had come. It must have sent its
-  // last message. Empty if it cannot vouch for its own disk.
-  std::optional<std::string> testament() const;
-  // For that machine, and only before its first restart: the gate then needs just one peer.
-  void inherit(std::string_view testament);
 
   LogRole role() const;
   // Whether this node leads, and a quorum said so too lately to have elected another. A paused or

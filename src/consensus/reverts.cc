@@ -28,7 +28,7 @@ void ReplicatedLog::Node::change_proposer() {
 
 void ReplicatedLog::Node::hear_stamp(const NodeName& voter, const Stamp& stamp) {
   using enum RevertDetector::Verdict;
-  if (!options_.detects_reverts || !core_ || !group_.is_member(voter)) return;
+  if (!core_ || !group_.is_member(voter)) return;
   const RevertDetector::Verdict verdict = reverts_.hear(voter, stamp);
   // A gate that was passed without this peer may have been passed before a snapshot.
   if (verdict == sound || (verdict == reverted_or_restarted && !core_->gate().heard())) return;

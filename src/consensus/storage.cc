@@ -77,7 +77,7 @@ Status Storage::open_records(bool cut_at_damage, bool cut_at_bad_sector, Opened&
                      [file = std::move(file)]() mutable { file.reset(); });
   };
   const RecordLog::Options options{folder_ + "/entries", segment_bytes_, cut_at_damage, retire,
-                                   cut_at_bad_sector,    room_bytes_};
+                                   cut_at_bad_sector};
   WEIR_ASSIGN(records_, RecordLog::open(fs_, options, visit));
   opened.damage.Update(records_->damage());
 

@@ -14,13 +14,11 @@ class Storage {
     Status damage;  // if there was any, `stored` is what lay before it
   };
 
-  Storage(Environment environment, std::string folder, uint64_t segment_bytes,
-          uint64_t room_bytes = 0)
+  Storage(Environment environment, std::string folder, uint64_t segment_bytes)
       : runtime_(environment.runtime),
         fs_(environment.fs),
         folder_(std::move(folder)),
-        segment_bytes_(segment_bytes),
-        room_bytes_(room_bytes) {}
+        segment_bytes_(segment_bytes) {}
 
   // Damage is `corrupt`, unless `cut_at_damage`. What is left after a cut is simply an old disk.
   // A bad sector counts as damage only with `cut_at_bad_sector` too.
@@ -51,7 +49,6 @@ class Storage {
   FileSystem& fs_;
   std::string folder_;
   uint64_t segment_bytes_;
-  uint64_t room_bytes_;
   State state_;
   std::unique_ptr<RecordLog> records_;  // numbered by position
   bool failed_ = false;
