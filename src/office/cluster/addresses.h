@@ -42,7 +42,7 @@ class Addresses {
   // The directory's nodes, at the addresses to use. Call it after each change to either.
   std::map<NodeName, NodeRecord> nodes_of(const Directory& directory);
   // The peer URLs in the settings that are not the directory's. A node with a wrong address for the
-  // directory's leader cannot tell it so, and therefore each node passes such addresses on too.
+  // board's clerk cannot tell it so, and therefore each node passes such addresses on too.
   std::map<NodeName, std::string> to_report(const Directory& directory, const Roster& roster) const;
 
  private:

@@ -1,4 +1,4 @@
-// The disk as the directory's log sees it: with a little room that the replicas cannot take.
+// The disk as the board's files see it: with a little room that the replicas cannot take.
 //
 // A full office must still record the command that shortens its retention, or revokes a token. So a
 // file of zeros is kept, and a write that finds no room cuts a piece off it and tries again at

@@ -11,7 +11,7 @@ namespace weir::office {
 // The reports of the replicas that a ruling goes by (ruling_replicas.h), which agree on a position.
 using Witnesses = std::vector<const ReplicaReport*>;
 
-// A running plant's head takes no longer than this to reach the directory's leader.
+// A running plant's head takes no longer than this to reach the board's clerk.
 constexpr Duration kHeadIsCurrentFor = 3s;
 
 // Each says what it did, for the audit trail.

@@ -1,6 +1,6 @@
 // Whether a replica is its chain's third copy: behind in a catch-up, while its peers make a
-// majority without it. It then copies nothing from them for as long as its node is needed for other
-// chains, or they are still catching up.
+// majority without it. Its copying then takes only what the ports have to spare, for as long as its
+// node is needed for other chains, or its peers are still catching up.
 #pragma once
 
 #include "office/cluster/chain_report.h"
