@@ -151,3 +151,10 @@ One run of commit 0bef2fb4, on 35 other machines, **took 107 s**. All 60.8 billi
 - **What a node sends costs it as much intake.** Bare TCP into a machine that sent nothing ran at 281 to 600 MB/s, with a median of 435. While each also sent, it ran at 140 to 401, with a median of 235.
 - **These 21 machines are harsher than the six servers that they stand for.** 28 replicas must be whole before all chains are current, so at least seven machines must each take two backlogs. With half of each unsolved at 64 s, that takes until 99 s at 280 MB/s.
   Six servers with 1,150 MB/s would need until 86 s.
+
+The recorders showed two causes later. On these machines the first touch of fresh memory costs about 6 CPU-s a GB, and the relay kept over 1 GB of files for replays, which held the slowest site's uploads back for 45 s.
+Live spans also trailed each backlog by 1.5 to 3 s. Both are mended.
+
+## After the switch to the board
+
+The questions: do readers still wait for the slowest chain at full size, and does the board keep up beside a catch-up that fills the ports? What is the worst of three runs? And what do slow machines and a lost node cost?
