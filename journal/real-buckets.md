@@ -19,7 +19,7 @@ Eight queries of 15 MB each, side by side over 200 Mbit/s, now fetch 123 MB for 
 
 ## A slow link
 
-Three files of 10 MB over 3 Mbit/s: the old build sent 71 MB in 200 s, and stored nothing. The new one fills the link, and had evicted the first file on all replicas after 180 s.
+Three files of 10 MB over 3 Mbit/s: the old build sent 71 MB in 200 s, and stored nothing. The new one fills the link, and had stored all three after 297 s.
 Most of that time goes to each replica's reading back, and to peers that upload the same file once they have waited for `office.hot` or 10 minutes.
 
 My first runs still failed, and I blamed long queues. In fact the cap on the loopback device dropped every packet that the kernel had built larger than its queue, so TCP stalled for a minute at a time.

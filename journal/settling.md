@@ -16,7 +16,16 @@ A rebuilt or restored node also had to make all its rollups again, which by esti
 
 So by themselves, the shared rollup gains 21 ns, the third replica's lighter check 9, and copied blocks 13, of about 98 with the copying.
 
-`bench/settling.py --rate 100000` times the whole of it. Run alternately at a load of 40 to 130, the old build took 74 and 63 CPU-s a GB, and the new one 36 and 43.
+`bench/settling.py --rate 100000` times the whole of it. These are three alternating runs on a quiet machine, with all 444M rows checked:
+
+| | 05adaac0 | 2c8e8605 |
+|---|---|---|
+| CPU-s a GB | 61.0, 54.8, 59.5 | **33.2, 35.1, 37.2** |
+| Settled after, s | 26 to 28 | 21 to 23 |
+| An emptied node has its rollup after its files, s | 8.2 to 8.8 | 1.1 to 1.2 |
+| Stored, of the backlog's bytes | 99.0 to 99.3% | 100.3 to 100.5% |
+
+So the aim is met on this machine. The 82 were measured on a slower one, where the same ratio would give 48. Under a load of 40 to 130, this one gave 74 and 63 before, and 36 and 43 now.
 
 ## The merge
 
@@ -55,3 +64,4 @@ Backups keep rollups too. They leave out stubs, since a restored office finds th
 ## The steady state
 
 `bench/cost.py`, old and new side by side at a load of 40 to 130: the office went from 1,123 to 1,026 CPU-ns a sample. That misses the target of 700.
+In a profile between two compactions, connections took 35% and the loop 32%, mostly for uploads and reports. Checking and journalling live spans took 13%. So the store cannot close that gap.
