@@ -209,6 +209,32 @@ TEST_F(Admitting, AResendOfAGapThatWasGivenUpMeanwhile) {
   expect_each_replica_to_have(saved_after(heard));
 }
 
+class FilesOfAnUnheardElection : public Admitting, public testing::WithParamInterface<NewPlant> {};
+
+TEST_P(FilesOfAnUnheardElection, AreLeftOutAfterARulingAndForkNothing) {
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(4s);
+  const Position heard = world.plant().store().position();
+  world.link().divert = [this](const SharedBytes& file) { late.push_back(file); };
+  world.run_for(1s);
+  world.plant().stop();
+  world.start_plant("s01", world.plant().history());
+  hold_up_the_last_files(2s);
+  world.start_plant("s01", GetParam() == NewPlant::rebuilt ? std::vector<SpanPtr>() : backup);
+  follow_the_new_plant();
+  deliver(late);
+  world.run_for(15s);
+  ASSERT_EQ(world.chain().report.state, ChainState::live);
+  admit_all();
+  expect_it_to_outlast_faults(saved_after(heard));
+  deliver(late);
+  world.run_for(15s);
+  EXPECT_EQ(world.chain().report.state, ChainState::live);
+}
+
+INSTANTIATE_TEST_SUITE_P(Admitting, FilesOfAnUnheardElection,
+                         testing::Values(NewPlant::rebuilt, NewPlant::restored));
+
 TEST_F(Admitting, ARulingRetiresTheElectionsFromBeforeAnAdmission) {
   const std::vector<SpanPtr> backup = world.plant().history();
   world.run_for(2s);

@@ -27,6 +27,21 @@ Landmarks ends_of_admitted_runs(const std::vector<LineageBreak>& breaks) {
   return ends;
 }
 
+// An ended history may have gone on with an election that no file told of before the ruling. A
+// plant that is later restored to its very end differs only by the time of its files. If a slow
+// clock hides that, it forks the chain all the same, as the only history that is still sent.
+bool is_of_a_late_election(const Manifest& manifest, const SourceRecord& record) {
+  const std::vector<Epoch>& epochs = manifest.epochs;
+  if (std::ranges::count(epochs, newest_epoch(record.path.head), &Epoch::id) > 0) return false;
+  const auto is_retired = [&](const Epoch& one) { return record.retired_epochs.contains(one.id); };
+  const auto unheard = std::find_if(epochs.rbegin(), epochs.rend(), is_retired).base();
+  if (unheard == epochs.begin() || unheard == epochs.end()) return false;
+  return std::ranges::any_of(record.breaks, [&](const BreakRecord& one) {
+    return one.followed && unheard->follows.position >= one.facts.old_last &&
+           manifest.wall_ns < one.followed->head.wall_ns;
+  });
+}
+
 }  // namespace
 
 void ForkWatch::start(ForkMemory memory, const std::vector<SignedHead>& heads) {
@@ -139,7 +154,8 @@ void ForkWatch::stand(Head& head) {
     head.is_ended = head.may_be_ended = false;
     return;
   }
-  head.is_aside = head.is_ended || is_retired(head.epoch(), manifest.head.position);
+  head.is_aside = head.is_ended || is_retired(head.epoch(), manifest.head.position) ||
+                  (head.is_off && is_of_a_late_election(manifest, record_));
   if (head.is_ended && parting.shared.position > parted_by()) is_its_own_from(parted_by() + 1);
   for (const Tip& tip : record_.path.set_aside) {
     if (tip.epoch != head.epoch() || !head.landmarks.contains(tip.landmark)) continue;
