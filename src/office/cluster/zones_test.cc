@@ -54,6 +54,13 @@ TEST(Zones, QueriesAndCommandsOutliveEachRackInTurn) {
   }
 }
 
+TEST(Zones, AReplicaThatLacksWhatIsShownCountsForNoLoss) {
+  World world({.sources = kSources, .zones = kRacks});
+  ASSERT_TRUE(world.eventually([&] { return survives_each_rack(world); }));
+  world.machine(world.replicas(kSources.front()).back()).disk.faults.capacity_bytes = 1;
+  EXPECT_TRUE(world.eventually([&] { return !survived(world).at(1); }, 15s));
+}
+
 TEST(Zones, ANodeThatWasAwayIsReplacedWithinItsRack) {
   World world({.sources = kSources, .office = {.replace_after = 5s}, .zones = kRacks});
   ASSERT_TRUE(world.eventually([&] { return survives_each_rack(world); }));

@@ -20,7 +20,8 @@ class Survival {
     for (const auto& [source, record] : directory.sources) {
       Nodes open = record.placement.replicas;
       std::erase_if(open, [&, &source = source](const NodeName& node) {
-        return !roster.is_open(node, source);
+        return !roster.is_open(node, source) ||
+               roster.report_of(node)->failing_reads.contains(source);
       });
       std::ranges::sort(open);
       chains_.try_emplace(std::move(open), source);
