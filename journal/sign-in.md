@@ -17,6 +17,10 @@ Every person needed a token that someone had to remember to revoke. Amending a b
 A check of a token runs under the listener's lock, so it may never wait for the issuer. A token under an unknown key therefore gets 503 while a thread fetches the keys, and 401 only once a fetch that began later has lacked that key.
 A fetch that merely came shortly before would have refused the first users of a new key.
 
+At first an open session was checked by reading three known flags for a disabled account. One that had been ended by `pwdEndTime` kept its session. Now the node logs in as the person again, so the directory decides.
+
+A server that hung in the TLS handshake made libldap spin without end, since it heeds a timeout there only in its asynchronous mode. Nor did it try the next server. Weir now connects first, begins TLS in that mode, and tries the servers itself.
+
 ## What is left
 
-Only OpenLDAP and oidc-provider were run. Active Directory's flag for a disabled account was set by hand in OpenLDAP. Groups within groups, and issuers that give a link in place of a long list of groups, are not followed.
+Only OpenLDAP and oidc-provider were run. Groups within groups, and issuers that give a link in place of a long list of groups, are not followed.

@@ -24,6 +24,8 @@ GROUPS = {
     "groups.operators.role": "admin",
     "groups.meters.role": "read",
     "groups.meters.match": "meter*",
+    "groups.bay7.role": "read",
+    "groups.bay7.match": "*,bay=7 *",
     "groups.north.role": "read",
     "groups.north.sources": "s02",
 }
@@ -64,6 +66,7 @@ def test_a_person_reads_at_every_node(company, signed):
 def test_groups_give_roles_and_scopes(company):
     node, token = company.office[1], company.issuer.token
     assert ask(node, token("bo", "meters")).ok().json()["rows"] == [["meter"]]
+    assert ask(node, token("bo", "bay7")).ok().json()["rows"] == [["feeder"]]
     assert ask(node, token("bo", ["north"])).ok().json()["rows"] == []
     assert len(ask(node, token("bo", ["meters", "engineers"])).ok().json()["rows"]) == 2
     mixed = ask(node, token("bo", ["meters", "north"]))

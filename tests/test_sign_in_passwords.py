@@ -163,3 +163,13 @@ def test_no_password_goes_to_a_server_that_is_not_trusted(company, scheme):
     node.restart(*url)
     connect(node, name, "pässword").close()
     assert f'BIND dn="uid={name}' in (company.directory.folder / "log").read_text()
+
+
+@pytest.mark.parametrize("scheme", ["ldaps", "ldap"])
+def test_a_server_that_hangs_is_passed_over(company, scheme):
+    node, name = company.node, f"hans-{scheme}"
+    hire(company, name, "engineers")
+    with socket.create_server(("127.0.0.1", 0)) as hung:
+        first = f"{scheme}://127.0.0.1:{hung.getsockname()[1]}"
+        node.restart("--set", f"signin.ldap={first} {company.directory.url}")
+        connect(node, name, "pässword", connect_timeout=30).close()

@@ -1,7 +1,6 @@
 #include "signin/ldap_connection.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <ldap.h>
 #include <openssl/x509.h>
 
@@ -9,8 +8,6 @@ namespace weir::signin {
 namespace {
 
 constexpr timeval kTimeout{.tv_sec = 3};
-constexpr int kAccountDisabled = 2;  // a bit of Active Directory's userAccountControl
-constexpr std::string_view kLockedForGood = "000001010000Z";  // by OpenLDAP's password policy
 
 struct Found {
   std::string dn;
@@ -69,29 +66,29 @@ Result<std::vector<Found>> search(LDAP* handle, const std::string& base, const s
   return all;
 }
 
-bool is_disabled(Found& account) {
-  const auto any = [&](const char* attribute, const auto& says_so) {
-    return std::ranges::any_of(account.values[attribute], says_so);
-  };
-  return any("userAccountControl",
-             [](const std::string& text) {
-               int64_t bits = 0;
-               return absl::SimpleAtoi(text, &bits) && (bits & kAccountDisabled) != 0;
-             }) ||
-         any("pwdAccountLockedTime",
-             [](const std::string& text) { return text == kLockedForGood; }) ||
-         any("nsAccountLock",
-             [](const std::string& text) { return absl::AsciiStrToLower(text) == "true"; });
+void set_asynchronous(LDAP* handle, bool is_on) {
+  void* flag = is_on ? LDAP_OPT_ON : LDAP_OPT_OFF;
+  Sockbuf* socket = nullptr;
+  ldap_get_option(handle, LDAP_OPT_SOCKBUF, static_cast<void*>(&socket));
+  ber_sockbuf_ctrl(socket, LBER_SB_OPT_SET_NONBLOCK, flag);
+  ldap_set_option(handle, LDAP_OPT_CONNECT_ASYNC, flag);
 }
 
-}  // namespace
-
-Result<LdapConnection> LdapConnection::open(const LdapOptions& options) {
+// The library's handshake heeds a timeout only in its asynchronous mode, and otherwise spins for as
+// long as a server hangs. So the connection is first made without TLS.
+Result<std::shared_ptr<LDAP>> connect_to(const std::string& url, const LdapOptions& options) {
+  LDAPURLDesc* parts = nullptr;
+  if (ldap_url_parse(url.c_str(), &parts) != LDAP_URL_SUCCESS) return unavailable("is no LDAP URL");
+  const std::unique_ptr<LDAPURLDesc, decltype(&ldap_free_urldesc)> owner(parts, ldap_free_urldesc);
+  LDAPURLDesc plain = *parts;
+  std::string scheme = "ldap";
+  plain.lud_scheme = scheme.data();
+  const std::unique_ptr<char, decltype(&ldap_memfree)> plain_url(ldap_url_desc2str(&plain),
+                                                                 ldap_memfree);
   LDAP* handle = nullptr;
-  if (const int code = ldap_initialize(&handle, options.url.c_str()); code != LDAP_SUCCESS)
-    return failure("use signin.ldap", code);
-  LdapConnection connection(options);
-  connection.handle_ = {handle, [](LDAP* own) { ldap_unbind_ext_s(own, nullptr, nullptr); }};
+  if (const int code = ldap_initialize(&handle, plain_url.get()); code != LDAP_SUCCESS)
+    return failure("use that URL", code);
+  std::shared_ptr<LDAP> kept(handle, [](LDAP* own) { ldap_unbind_ext_s(own, nullptr, nullptr); });
   const int version = LDAP_VERSION3;
   const int verify = LDAP_OPT_X_TLS_HARD;
   const int is_server = 0;
@@ -106,22 +103,40 @@ Result<LdapConnection> LdapConnection::open(const LdapOptions& options) {
     if (const int code = ldap_set_option(handle, option, value); code != LDAP_OPT_SUCCESS)
       return failure("set up TLS", code);
   }
-  int code = ldap_connect(handle);
-  if (code == LDAP_SUCCESS && ldap_tls_inplace(handle) == 0)
-    code = ldap_start_tls_s(handle, nullptr, nullptr);
-  if (code != LDAP_SUCCESS) return failure("connect with TLS, or trust its certificate", code);
+  if (const int code = ldap_connect(handle); code != LDAP_SUCCESS) return failure("connect", code);
+  set_asynchronous(handle, true);
+  int code = std::string_view(parts->lud_scheme) == "ldaps"
+                 ? ldap_install_tls(handle)
+                 : ldap_start_tls_s(handle, nullptr, nullptr);
+  set_asynchronous(handle, false);
+  if (code != LDAP_SUCCESS) return failure("begin TLS, or trust its certificate", code);
   code = bind_as(handle, options.user, options.password);
   if (code != LDAP_SUCCESS) return failure("log in as signin.ldap_user", code);
-  return connection;
+  return kept;
+}
+
+}  // namespace
+
+Result<LdapConnection> LdapConnection::open(const LdapOptions& options) {
+  Status failed = unavailable("signin.ldap names no server");
+  for (const std::string& url :
+       std::vector<std::string>(absl::StrSplit(options.url, ' ', absl::SkipEmpty()))) {
+    Result<std::shared_ptr<LDAP>> handle = connect_to(url, options);
+    failed = at(url, handle.status());
+    if (!handle.ok()) continue;
+    LdapConnection connection(options);
+    connection.handle_ = *std::move(handle);
+    return connection;
+  }
+  return failed;
 }
 
 Result<LdapConnection::Entry> LdapConnection::find(const std::string& name) {
   const std::string& attribute = options_->name_attribute;
-  WEIR_ASSIGN(
-      std::vector<Found> accounts,
-      search(handle_.get(), options_->people, fmt::format("({}={})", attribute, escaped(name)),
-             {attribute, "userAccountControl", "pwdAccountLockedTime", "nsAccountLock"}));
-  if (accounts.size() != 1 || is_disabled(accounts[0]) || accounts[0].values[attribute].empty())
+  WEIR_ASSIGN(std::vector<Found> accounts,
+              search(handle_.get(), options_->people,
+                     fmt::format("({}={})", attribute, escaped(name)), {attribute}));
+  if (accounts.size() != 1 || accounts[0].values[attribute].empty())
     return not_found("the directory has no such account");
   Entry entry{accounts[0].dn, {.name = std::ranges::min(accounts[0].values[attribute])}};
   const std::string filter = fmt::format("(|(member={0})(uniqueMember={0}))", escaped(entry.dn));

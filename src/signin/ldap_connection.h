@@ -18,9 +18,9 @@ class LdapConnection {
   // Logs in as the account that may search. `options` outlives the connection.
   static Result<LdapConnection> open(const LdapOptions& options);
 
-  // `not_found` unless just one account has this name, and is not disabled.
+  // `not_found` unless just one account has this name.
   Result<Entry> find(const std::string& name);
-  // `unauthenticated` if it is wrong. The connection is of no more use afterward.
+  // `unauthenticated` if it is wrong, or the account may not log in. `find` cannot follow it.
   Status check_password(const std::string& dn, const std::string& password);
 
  private:

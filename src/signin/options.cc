@@ -1,6 +1,7 @@
 #include "signin/options.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 
 #include "base/name.h"
 #include "base/series_pattern.h"
@@ -35,7 +36,9 @@ const Text kLdapName{"signin.ldap_name", "uid",
 const Text kGroupRole{"groups.*.role", "", "What its members may do: read, editor or admin."};
 const Text kGroupName{"groups.*.name", "", "Its name or id in the directory, if that differs."};
 const List kGroupSources{"groups.*.sources", "", "The only sources that its readers see."};
-const List kGroupMatch{"groups.*.match", "", "Patterns for the only series that its readers see."};
+// No list, whose items a comma would part: patterns have commas, and "*" alone matches all.
+const Text kGroupMatch{"groups.*.match", "",
+                       "A pattern for the only series that its readers see, or one on each line."};
 
 constexpr Duration kLastsMin = 3s;
 
@@ -87,7 +90,9 @@ Result<LdapOptions> read_ldap(const Settings& settings) {
 Result<Group> read_group(const Settings& settings, const std::string& key) {
   Group group{.name = settings.get(kGroupName, key),
               .role = parse_role(settings.get(kGroupRole, key)).value_or(Role::anyone),
-              .scope = {settings.get(kGroupSources, key), settings.get(kGroupMatch, key)}};
+              .scope = {settings.get(kGroupSources, key),
+                        absl::StrSplit(settings.get(kGroupMatch, key), absl::ByAnyChar("\r\n"),
+                                       absl::SkipWhitespace())}};
   if (group.name.empty()) group.name = key;
   if (!grants(group.role, Role::read)) return invalid("its role must be read, editor or admin");
   for (const auto& [name, list] :

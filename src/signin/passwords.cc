@@ -38,7 +38,7 @@ Result<Passwords::Session> Passwords::log_in(const std::string& name, const std:
   proved = principal.name;
   WEIR_TRY(principal.standing);
   const std::shared_ptr<Watched> watched(
-      new Watched{entry->dn, entry->person.name, principal, asked_at + options_.lasts});
+      new Watched{entry->dn, entry->person.name, password, principal, asked_at + options_.lasts});
   const std::scoped_lock lock(mutex_);
   watched_.push_back(watched);
   return Session{principal, [watched] {
@@ -59,19 +59,31 @@ Status Passwords::ask_about(const std::vector<std::shared_ptr<Watched>>& session
   WEIR_ASSIGN(LdapConnection directory, LdapConnection::open(options_.ldap));
   const Duration asked_at = monotonic_now();
   std::map<std::string, Result<LdapConnection::Entry>> entries;
-  Status asked;
   for (const std::shared_ptr<Watched>& session : sessions) {
     if (!entries.contains(session->name))
       entries.emplace(session->name, directory.find(session->name));
-    const Result<LdapConnection::Entry>& entry = entries.at(session->name);
-    if (absl::IsUnavailable(entry.status())) {
-      asked = entry.status();
-      continue;
+  }
+  // Each is tried once, so that a changed password locks nobody out.
+  std::map<std::pair<std::string, std::string>, Status> logins;
+  const auto judge = [&](const Watched& session) -> Status {
+    WEIR_ASSIGN(const LdapConnection::Entry entry, entries.at(session.name));
+    const Principal now = principal_of(entry.person, options_.groups);
+    WEIR_TRY(now.standing);
+    if (entry.dn != session.dn || now.scope != session.principal.scope)
+      return forbidden("it has changed");
+    const auto [login, is_new] = logins.try_emplace({session.dn, session.password});
+    if (is_new) login->second = directory.check_password(session.dn, session.password);
+    return login->second;
+  };
+  Status asked;
+  for (const std::shared_ptr<Watched>& session : sessions) {
+    if (asked_at >= session->until.load()) continue;
+    const Status stands = judge(*session);
+    if (absl::IsUnavailable(stands)) {
+      asked = stands;
+    } else {
+      session->until = stands.ok() ? asked_at + options_.lasts : kEnded;
     }
-    const Principal now = entry.ok() ? principal_of(entry->person, options_.groups) : Principal();
-    const bool stands = entry.ok() && entry->dn == session->dn && now.standing.ok() &&
-                        now.scope == session->principal.scope && asked_at < session->until.load();
-    session->until = stands ? asked_at + options_.lasts : kEnded;
   }
   return asked;
 }

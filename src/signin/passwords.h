@@ -1,5 +1,7 @@
 // Sessions that people open with their company's password. A thread asks the directory about each
-// again and again, and a session ends once the directory has not vouched for it for `lasts`.
+// again and again, and a session ends once the directory has not vouched for it for `lasts`. It
+// logs in as the person each time, since directories have many ways to disable an account, and not
+// all of them can be read.
 #pragma once
 
 #include <condition_variable>
@@ -30,6 +32,7 @@ class Passwords {
   struct Watched {
     std::string dn;
     std::string name;
+    std::string password;
     Principal principal;
     std::atomic<Duration> until;  // on the monotonic clock
   };

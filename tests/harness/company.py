@@ -136,15 +136,15 @@ class Directory(_Server):
         (folder / "password").chmod(0o600)
         (folder / "slapd.conf").write_text(
             "".join(f"include /etc/ldap/schema/{n}.schema\n" for n in ("core", "cosine"))
-            + "attributetype ( 1.2.840.113556.1.4.8 NAME 'userAccountControl'"
-            " SYNTAX 1.3.6.1.4.1.1466.115.121.1.27 )\n"
-            "modulepath /usr/lib/ldap\nmoduleload back_mdb\nallow bind_anon_dn\n"
+            + "modulepath /usr/lib/ldap\nmoduleload back_mdb\nmoduleload ppolicy\nallow bind_anon_dn\n"
             f"TLSCertificateFile {folder}/server.crt\nTLSCertificateKeyFile {folder}/server.key\n"
             f'database mdb\nsuffix "{SUFFIX}"\nrootdn "{MANAGER}"\nrootpw managers-secret\n'
-            f"directory {folder}/db\n"
+            f'directory {folder}/db\noverlay ppolicy\nppolicy_default "cn=policy,{SUFFIX}"\n'
         )
         self.start()
         self._add(SUFFIX, objectClass="domain")
+        policy = ("objectClass: pwdPolicy", "pwdAttribute: userPassword", "pwdLockout: TRUE")
+        self._add(f"cn=policy,{SUFFIX}", *policy, objectClass="device")
         for unit in ("people", "groups"):
             self._add(f"ou={unit},{SUFFIX}", objectClass="organizationalUnit")
 
@@ -181,8 +181,7 @@ class Directory(_Server):
         self._apply(f"cn={group},ou=groups,{SUFFIX}", *change)
 
     def disable(self, name: str) -> None:
-        """As Active Directory does."""
-        change = ("changetype: modify", "add: userAccountControl", "userAccountControl: 514")
+        change = ("changetype: modify", "add: pwdEndTime", "pwdEndTime: 20200101000000Z")
         self._apply(self.dn_of(name), *change)
 
     def remove(self, name: str) -> None:
