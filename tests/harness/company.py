@@ -136,7 +136,8 @@ class Directory(_Server):
         (folder / "password").chmod(0o600)
         (folder / "slapd.conf").write_text(
             "".join(f"include /etc/ldap/schema/{n}.schema\n" for n in ("core", "cosine"))
-            + "modulepath /usr/lib/ldap\nmoduleload back_mdb\nmoduleload ppolicy\nallow bind_anon_dn\n"
+            + "modulepath /usr/lib/ldap\nmoduleload back_mdb\nmoduleload ppolicy\n"
+            "allow bind_anon_dn\n"
             f"TLSCertificateFile {folder}/server.crt\nTLSCertificateKeyFile {folder}/server.key\n"
             f'database mdb\nsuffix "{SUFFIX}"\nrootdn "{MANAGER}"\nrootpw managers-secret\n'
             f'directory {folder}/db\noverlay ppolicy\nppolicy_default "cn=policy,{SUFFIX}"\n'
