@@ -16,14 +16,10 @@ bool cannot_scan(const Report& report, const Chain& chain) {
          !(report.is_whole && leads_through_point(report, chain));
 }
 
-// What is complete through some time stays so as it grows.
-std::optional<int64_t> time_at(const Point& point, const Report& report) {
-  std::optional<int64_t> through_ns;
-  if (!report.has(point)) return through_ns;
-  for (const Point& earlier : report.points) {
-    if (earlier.position <= point.position) through_ns = std::max(through_ns, earlier.through_ns);
-  }
-  return through_ns;
+// A time from an earlier position does not count. It may be from the heartbeats of a copy of the
+// plant, which never had the rows that follow.
+std::optional<int64_t> time_at(const Point& point, const Point& reported) {
+  return reported.is_at(point) ? reported.through_ns : std::nullopt;
 }
 
 }  // namespace
@@ -112,8 +108,9 @@ Chain Tally::judge(Chain chain, const Reports& reports) {
   }
   best.through_ns = chain.point.through_ns;
   for (const Heard* one : sound) {
-    best.through_ns = std::max(best.through_ns, time_at(best, one->report));
-    if (is_inherited) best.through_ns = std::max(best.through_ns, one->first_tip.through_ns);
+    for (const Point& reported : one->report.points)
+      best.through_ns = std::max(best.through_ns, time_at(best, reported));
+    if (is_inherited) best.through_ns = std::max(best.through_ns, time_at(best, one->first_tip));
   }
   chain.point = best;
   chain.asked = next_questions(chain, sound);

@@ -92,6 +92,13 @@ TEST_F(TallyTest, TimeGoesOnWithoutRowsAndNeverBack) {
   EXPECT_EQ(chain().point.through_ns, 900);
 }
 
+TEST_F(TallyTest, ATimeFromAnEarlierPositionDoesNotCount) {
+  hear("a", {point(10), point(12, 0, 500)});
+  ASSERT_EQ(hear("b", {point(10), point(12, 0, 500)}), 12);
+  hear("c", {point(10, 0, 900), point(12)});
+  EXPECT_EQ(chain().point.through_ns, 500);
+}
+
 TEST_F(TallyTest, AGapThatHasExpiredIsPassedOnlyOnceThePointHasToo) {
   hear("a", {point(30)});
   EXPECT_EQ(hear("b", {point(30)}), 10);
@@ -147,6 +154,13 @@ TEST_F(Inherited, TheFirstPointTakesInAllThatAnyReplicaCameWith) {
   EXPECT_EQ(hear("a", {point(5), point(9)}), 9);
   EXPECT_EQ(chain().standing, Standing::shown);
   EXPECT_EQ(chain().point.through_ns, 700);
+}
+
+TEST_F(Inherited, TheTimeOfAReplicaThatIsBehindDoesNotCount) {
+  hear("a", {point(5, 0, 900)});
+  hear("b", {point(5), point(9, 0, 500)});
+  ASSERT_EQ(hear("c", {point(5), point(9, 0, 500)}), 9);
+  EXPECT_EQ(chain().point.through_ns, 500);
 }
 
 TEST_F(Inherited, AReplicaOfAnotherHistoryMayHaveBeenShown) {

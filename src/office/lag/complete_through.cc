@@ -132,7 +132,10 @@ void CompleteThrough::vouch(std::optional<int64_t> through_ns) {
 // A write within the quiet spell shows that the heartbeat came from a copy of the plant, which was
 // resumed from a snapshot. A clock that was set back does not count, and log time tells that.
 void CompleteThrough::end_quiet(Instant boundary) {
-  if (!quiet_ || boundary.monotonic <= quiet_->after.monotonic) return;
+  if (!quiet_ || boundary.monotonic < quiet_->after.monotonic) return;
+  // A later boundary may have the same log time, which stands still during an election.
+  if (boundary.monotonic == quiet_->after.monotonic && boundary.wall_ns == quiet_->after.wall_ns)
+    return;
   const Quiet quiet = *std::exchange(quiet_, std::nullopt);
   if (std::max(boundary.wall_ns, allowed_by(quiet.after, boundary)) >= quiet.until_ns) return;
   doubt({saved().through_ns.value_or(quiet.until_ns), TimeDoubt::second_plant}, last_file_);
