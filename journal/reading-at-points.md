@@ -66,4 +66,4 @@ A scan on the statement's thread could not leave a hung disk. So it may read onl
 A worker tries each replica once, and the statement then waits in the node. That replaces `Impatience` and `SlowSources`, and their known bug with many slow chains. Pins in groups stay, since a worker's scan of 1,000 chains still needs one exchange with each node.
 Workers keep the order of replicas that all nodes share, as does a visit to over 16 chains. With its own node first, half of such a scan would run on one machine.
 
-The index goes by a point's ruling and its count of series. A first version took a failed fetch for one of no series, and so would have missed the old names of a chain whose new lineage had none yet.
+The index goes by a point's ruling and its count of series. That count proves nothing [after a lineage break](bugs/forks/the-index-of-names-hid-series-after-a-break.md), so such a chain is always visited.

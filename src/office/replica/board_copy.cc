@@ -20,6 +20,12 @@ bool ends_at(const Snapshot& snapshot, const board::Point& point) {
   return snapshot.last().landmark() == Landmark{point.position, point.hash};
 }
 
+// Of the era that the store stands in, which is not the newest while admitted ones are filled.
+SeriesId registered_at_position(const Store& store) {
+  const bool is_in_newest = store.shown(store.applied().position) == store.position();
+  return is_in_newest ? store.series_count() : store.snapshot()->registered();
+}
+
 }  // namespace
 
 void BoardCopy::follow(const board::Chain& chain) {
@@ -59,7 +65,7 @@ void BoardCopy::note_tip(uint64_t ruling, std::optional<int64_t> through_ns) {
   }
   if (stood_.empty() || position > stood_.back().point.position) {
     stood_.push_back(
-        {{position, store_.hash_at_position(), store_.series_count()}, runtime_.now()});
+        {{position, store_.hash_at_position(), registered_at_position(store_)}, runtime_.now()});
     if (runtime_.now() < read_at_ + kExpectsReadsFor) keep(store_.snapshot());
   }
   stood_.back().point.through_ns = through_ns;

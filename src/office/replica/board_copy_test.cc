@@ -241,6 +241,25 @@ TEST_F(BoardCopyTest, ARulingStopsThePointUntilTwoReplicasHaveItsBreak) {
   EXPECT_EQ(test_store::table_of(read(a(), after).value()), b().store.table());
 }
 
+TEST_F(BoardCopyTest, APointInAnEraThatIsStillFilledCountsThatErasSeries) {
+  start_all();
+  plant_.add_random(20);
+  const Position end = plant_.live.back()->header().last.position;
+  const test_store::Chain successor(2);
+  rule(1);
+  a().store.offer(part(plant_.live, 0, 15));
+  b().store.offer(part(plant_.live, 0, 9));
+  for (Host& host : hosts_)
+    ASSERT_EQ(host.store.start_lineage({.old_last = end, .lineage = successor.lineage()}), ok());
+  const SpanHeader& second = plant_.live[8]->header();
+  const board::Chain chain = shown();
+  ASSERT_EQ(chain.point.position, second.last.position);
+  EXPECT_EQ(chain.point.series, second.series_after);
+  const SnapshotPtr rewound = read(a(), chain).value();
+  EXPECT_EQ(rewound->series_count(), read(b(), chain).value()->series_count());
+  EXPECT_EQ(test_store::table_of(rewound), plant_.table_at(second.last.position));
+}
+
 TEST_F(BoardCopyTest, AChainGoesOnAfterItsPointHasExpired) {
   for (Host& host : hosts_) host.store.options.retention = 10s;
   start_all();

@@ -10,6 +10,11 @@ constexpr Duration kFetchPause = 200ms;
 // Each fetch waits for the holder's loop, and a thousand chains may be due at once.
 constexpr uint32_t kLanesPerHolder = 8;
 
+bool has_breaks(const Points& points, uint32_t chain) {
+  const auto found = std::ranges::lower_bound(points.troubled, chain, {}, &TroubledSource::source);
+  return found != points.troubled.end() && found->source == chain && found->trouble.has_breaks;
+}
+
 }  // namespace
 
 void ChainPicker::number(const Locations& sources) {
@@ -34,6 +39,12 @@ auto ChainPicker::look_at(const PointsPtr& points) -> std::shared_ptr<const Outl
   if (numbered_ != points->sources) number(points->sources);
   auto outlook = std::make_shared<Outlook>(Outlook{.points = points, .by_number = by_number_});
   for (uint32_t chain = 0; chain < points->shown.size(); ++chain) {
+    // A point counts the series of one era. Under one ruling it may pass through several, so the
+    // count can fall, or stand still while names are added.
+    if (has_breaks(*points, chain)) {
+      outlook->uncovered.push_back(chain);
+      continue;
+    }
     const ShownPoint& shown = points->shown[chain];
     Coverage& coverage = *in_order_[chain];
     if (shown.standing != board::Standing::inherited && shown.ruling == coverage.ruling &&

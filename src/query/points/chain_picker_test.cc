@@ -22,6 +22,7 @@ struct ChainPickerTest : testing::Test {
     uint64_t catalog_id = 1;
     uint64_t ruling = 0;
     board::Standing standing = board::Standing::shown;
+    std::optional<uint64_t> series_of_era;  // only if it has a break
   };
 
   ChainPickerTest() {
@@ -34,16 +35,21 @@ struct ChainPickerTest : testing::Test {
   Result<TermsReply> fetch(const std::string& url, const TermsRequest& request) {
     const std::scoped_lock lock(mutex);
     if (is_cut_off || url == dead_url) return unavailable("refusal {}", ++refusals);
-    const auto& [catalog, id, ruling, standing] = chains[std::stoul(request.chain.source)];
-    const SeriesId first = id == request.catalog_id ? request.known : 0;
-    const SeriesId end = std::min(first + 7, catalog->size());
-    return TermsReply{id, end, end < catalog->size(), terms_of(*catalog, first, end)};
+    const Chain& chain = chains[std::stoul(request.chain.source)];
+    const Catalog& catalog = *chain.catalog;
+    const SeriesId first = chain.catalog_id == request.catalog_id ? request.known : 0;
+    const SeriesId end = std::min(first + 7, catalog.size());
+    return TermsReply{chain.catalog_id, end, end < catalog.size(), terms_of(catalog, first, end)};
   }
 
   PointsPtr points() {
     Points now{sources};
-    for (const Chain& chain : chains)
-      now.shown.push_back({chain.ruling, {.series = chain.catalog->size()}, chain.standing});
+    for (uint32_t index = 0; index < kChains; ++index) {
+      const Chain& chain = chains[index];
+      const uint64_t series = chain.series_of_era.value_or(chain.catalog->size());
+      now.shown.push_back({chain.ruling, {.series = series}, chain.standing});
+      if (chain.series_of_era) now.troubled.push_back({index, {.has_breaks = true}});
+    }
     return std::make_shared<const Points>(std::move(now));
   }
 
@@ -56,6 +62,19 @@ struct ChainPickerTest : testing::Test {
   }
   void wait_until_covered() {
     while (!picker->look_at(points())->uncovered.empty()) std::this_thread::sleep_for(1ms);
+  }
+
+  // Gives a chain a break. Another chain of its lane then grows twice, so any fetch that the break
+  // has begun is over at the end.
+  void rule(uint32_t chain, uint64_t series_of_era) {
+    ++chains[chain].ruling;
+    chains[chain].series_of_era = series_of_era;
+    const uint32_t next = chain + 8;
+    for (int turn = 0; turn < 2; ++turn) {
+      add(next, {"", fmt::format("turn{}", turn), "v"});
+      while (std::ranges::count(picker->look_at(points())->uncovered, next) > 0)
+        std::this_thread::sleep_for(1ms);
+    }
   }
 
   std::vector<uint32_t> those_with(const NameMatch& match) const {
@@ -136,6 +155,31 @@ TEST_F(ChainPickerTest, ANewLineageThatHasNoSeriesYetStillHasTheOldOnes) {
     ASSERT_THAT(pick_there(), ElementsAre(3));
     std::this_thread::sleep_for(1ms);
   }
+}
+
+TEST_F(ChainPickerTest, ANewLineagesSeriesAreFoundThoughItCountsFewerThanTheOldOne) {
+  for (int id = 0; id < 20; ++id) add(3, {"", fmt::format("old,k={}", id), "v"});
+  wait_until_covered();
+  rule(3, 20);  // the ruling's first point is still the old era's
+  add(3, {"", "fresh", "v"});
+  chains[3].series_of_era = 1;
+  EXPECT_THAT(pick({.keys = {{"fresh"}}}), ElementsAre(3));
+}
+
+TEST_F(ChainPickerTest, AdmittedSeriesAreFoundThoughTheCountStandsStill) {
+  add(3, {"", "kept", "v"});
+  wait_until_covered();
+  rule(3, 1);
+  add(3, {"", "rival", "v"});
+  EXPECT_THAT(pick({.keys = {{"rival"}}}), ElementsAre(3));
+}
+
+TEST_F(ChainPickerTest, TroubleWithoutABreakLeavesAChainToTheIndex) {
+  add(3, {"", "key", "v"});
+  wait_until_covered();
+  Points troubled = *points();
+  troubled.troubled = {{3, {.status = {.state = "silent"}}}, {5, {.has_breaks = true}}};
+  EXPECT_THAT(picker->look_at(std::make_shared<const Points>(troubled))->uncovered, ElementsAre(5));
 }
 
 TEST_F(ChainPickerTest, NamesComeFromTheNextReplicaIfTheFirstFails) {
