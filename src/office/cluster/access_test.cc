@@ -101,14 +101,77 @@ TEST(Access, AnUploadToANodeThatHasJustStartedWaitsUntilItHearsItsPeers) {
   EXPECT_EQ(receipt.value().status(), ok());
 }
 
-TEST(Access, AKeysRevocationFailsWhileMostOfItsReplicasHaveNotHeard) {
+// The two still hear each other. The rest of the office replaces them after 10 s.
+TEST(Access, TwoReplicasThatAreCutOffTakeNoFileUnderAKeyThatTheRestHaveRevoked) {
+  for (const Duration cut_for : {4s, 20s}) {
+    World world({.office = {.landing = {.folder = "/landing"}}});
+    world.run_for(3s);
+    world.link().loss = 1;
+    world.run_for(1s);
+    const Position before = world.read().value().snapshot->position();
+    const std::vector<NodeName> apart{world.replicas()[0], world.replicas()[1]};
+    for (const NodeName& far : world.up()) {
+      if (std::ranges::count(apart, far) > 0) continue;
+      for (const NodeName& near : apart)
+        world.network.faults.cut.insert({{near, far}, {far, near}});
+    }
+    world.run_for(cut_for);
+    const std::map<std::string, std::string> key{{"source", "s01"}, {"key", World::key_of("s01")}};
+    ASSERT_EQ(world.run("revoke-key", key).status(), ok());
+
+    FileSystem& disk = world.machine(apart[0]).disk;
+    size_t files = 0;
+    for (const SharedBytes& file : world.link().sent) {
+      ASSERT_EQ(publish_file(disk, fmt::format("/landing/{}.weir", ++files), *file), ok());
+    }
+    world.run_for(5s);
+    EXPECT_EQ(disk.list("/landing").value().size(), files);
+    world.network.faults.cut.clear();
+    world.run_for(20s);
+    EXPECT_EQ(world.read().value().snapshot->position(), before);
+    EXPECT_THAT(disk.list("/landing").value(), IsEmpty());
+  }
+}
+
+TEST(Access, AKeysRevocationNeedsNoneOfItsDeadReplicas) {
   World world({});
   world.run_for(3s);
   for (const NodeName& node : world.replicas() | std::views::take(2)) world.crash(node);
   world.run_for(4s);
-  const Status revoked =
-      world.run("revoke-key", {{"source", "s01"}, {"key", World::key_of("s01")}}).status();
-  EXPECT_THAT(message_of(revoked), testing::HasSubstr("have not heard"));
+  EXPECT_EQ(world.run("revoke-key", {{"source", "s01"}, {"key", World::key_of("s01")}}).status(),
+            ok());
+}
+
+TEST(Access, AKeysRevocationFailsWhileHalfOfTheMembersHaveNotHeard) {
+  const Directory directory{.nodes = {{"o1", {}}, {"o2", {}}, {"o3", {}}, {"o4", {}}}};
+  Roster roster(0s);
+  for (const char* node : {"o1", "o2"})
+    roster.record(node, {.sequence = 1, .directory_version = 2});
+  roster.record("o3", {.sequence = 1, .directory_version = 1});
+  EXPECT_THAT(message_of(check_most_members_know(2, directory, roster)),
+              testing::HasSubstr("o3 and o4 have not heard"));
+  roster.record("o3", {.sequence = 2, .directory_version = 2});
+  EXPECT_EQ(check_most_members_know(2, directory, roster), ok());
+}
+
+TEST(Access, WithoutABarrierANodeNeedsHalfOfTheMembersAndHalfOfTheKeepers) {
+  const SourceRecord source{.placement = {.replicas = {"o1", "o2", "o3"}}};
+  const auto knows = [&](int members, const board::Nodes& keepers) {
+    Directory directory{.version = 1};
+    for (int node = 1; node <= members; ++node) directory.nodes[fmt::format("o{}", node)] = {};
+    board::Roster seats;
+    seats.keepers.present = keepers;
+    board::Board board = *board::blank_board();
+    board.roster = std::make_shared<board::Roster>(seats);
+    Roster roster(0s);
+    roster.follow(std::make_shared<board::Board>(board));
+    roster.note_own_report(5);
+    roster.record("o2", {.sequence = 1, .directory_version = 1}, {5});
+    return knows_keys_of(source, "o1", directory, roster);
+  };
+  EXPECT_TRUE(knows(4, {"o1", "o2", "o3", "o4"}));
+  EXPECT_FALSE(knows(5, {"o1", "o2", "o3", "o4"}));
+  EXPECT_FALSE(knows(4, {"o2", "o3", "o4"}));
 }
 
 TEST(Access, OnNewMachinesOnlyWhatIsKeptWorksUnlessANodeHasSurvived) {

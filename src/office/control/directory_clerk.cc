@@ -194,8 +194,7 @@ Status DirectoryClerk::check_in_force(const Order& order) const {
   if (!order.command.revokes()) return ok();
   WEIR_TRY(copy_.check_noted(order.version));
   if (!order.command.revokes_key()) return ok();
-  const SourceRecord& source = directory_.sources.at(order.command.arguments.at("source"));
-  const Status known = check_replicas_know(order.version, source, roster_);
+  const Status known = check_most_members_know(order.version, directory_, roster_);
   return known.ok()
              ? ok()
              : unavailable(
