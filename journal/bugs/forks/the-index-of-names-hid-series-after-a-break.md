@@ -5,7 +5,7 @@
 **Symptom:** After `new-lineage`, queries that named no source got 200 and no rows for series that the plant made later. After `admit`, the admitted history's series were missing in the same way. It lasted, and needed no fault, only queries by name during the ruling.
 
 **Cause:** The index skipped a chain whose point had no more series than the point at which its names were fetched, under the same ruling. But a point counts the series of one era, and passes through several under one ruling.
-A ruling's first point is the old era's, so the count then fell. During an admission it stood still while names were added.
+A ruling's first point is the old era's, so the count then fell. During an admission it stood still while names were added. A series first written inside a given-up gap was counted at once, but listed only from its next use.
 
 **Fix:** The count is trusted only for a chain without a break. Any other is always visited, whatever made the break. Resetting the count at a break would not have cured the admission.
 
