@@ -1,4 +1,6 @@
 // One fault must not leave replicas waiting for each other.
+#include <gtest/gtest-spi.h>
+
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -133,6 +135,16 @@ TEST(OneFault, InAnOfficeOfThreeARestartLongAfterADeathStopsNoRead) {
   world.run_for(12s);
   world.restart("o2");
   EXPECT_TRUE(world.eventually([&] { return world.read().ok(); }, 15s));
+}
+
+TEST(OneFault, KnownBugInAnOfficeOfThreeARestartSoonAfterADeathStopsReads) {
+  World world({.nodes = 3});
+  ASSERT_TRUE(world.catches_up());
+  world.crash("o3");
+  world.run_for(5s);
+  world.restart("o2");
+  const bool is_readable = world.eventually([&] { return world.read().ok(); }, 15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
 }
 
 // o3 is cut off, and takes a clone's history. The others go on with the original.
