@@ -192,7 +192,7 @@ std::optional<Status> Node::outcome_of(Editing& editing) {
   if (core_->has_settled(*editing.proposed)) return ok();
   const Desk* desk = core_->desk();
   if (desk != nullptr && desk->clerk().term() == editing.proposed->term) return std::nullopt;
-  const Status unknown = unavailable("the office's clerk has changed");
+  Status unknown = unavailable("the office's clerk has changed");
   if (!editing.entry) return unknown;
   if (told_->id.term <= editing.proposed->term) {
     if (!editing.in_doubt_since) editing.in_doubt_since = runtime_.now();
