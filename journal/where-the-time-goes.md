@@ -158,3 +158,37 @@ Live spans also trailed each backlog by 1.5 to 3 s. Both are mended.
 ## After the switch to the board
 
 The questions: do readers still wait for the slowest chain at full size, and does the board keep up beside a catch-up that fills the ports? What is the worst of three runs? And what do slow machines and a lost node cost?
+
+Commit 08c99030 ran five times on one set of 35 machines. Each site's history was built once, and copied for the later runs. **The three plain runs took 110, 137 and 97 s.** No query was refused in those whose records we have.
+All rows were equal, but the first run's script was ended before it had compared one of the 14 chains, and most of that run's records were overwritten.
+
+| Seconds until half, 90% and the last chain | First | Second | Third |
+|---|---|---|---|
+| the link has carried a backlog's bytes | | 78, 79, 79 | 78, 78, 79 |
+| half is solved | | 63, 65, 65 | 63, 65, 65 |
+| 99% is solved | | 85, 87, 87 | 85, 86, 87 |
+| 99% has left the gateway | | 93, 99, 123 | 90, 94, 94 |
+| **the chain is current** | **98, 109, 110** | **98, 106, 137** | **94, 97, 97** |
+| all replicas have it | | 121, 148, 165 | 112, 116, 119 |
+
+| Up to the 90% | Weir computes | Sending, and other programs | Waiting for a disk | Withheld by the host | Idle | Network, MB/s | Disk, MB/s |
+|---|---|---|---|---|---|---|---|
+| Sites, second run | 25% | 6% | 1% | 1%, at most 13 | 67% | 100 out | 132 |
+| Sites, third | 25% | 6% | 1% | 0%, at most 1 | 67% | 110 out | 143 |
+| Office, second | 21% | 17% | 0% | 6%, at most 21 | 57% | 158 in, 107 out | 158 |
+| Office, third | 20% | 17% | 0% | 2%, at most 11 | 62% | 174 in, 118 out | 174 |
+
+| | Second | Third | Before the board | Aim |
+|---|---|---|---|---|
+| Short query without `source`, median and slowest 1%, ms | 32; 501 | 22; 135 | 138; 7,521 | 250 |
+| The same with `source` | 34; 179 | 30; 160 | 47; 520 | |
+| Lag once current, median and p99, s | 0.22; 0.52 | 0.19; 0.43 | 0.21; 0.46 | 0.25 |
+| CPU-s a GB until the 90%: office; gateway | 27.2; 12.6 | 24.0; 11.9 | 29.6; 13.1 | 11; 5 |
+
+**Readers no longer wait for the slowest chain.** The sites no longer make a tail either: every link and solver ended within 2 s of the others.
+
+**The second run's last chain was last because of one slow office machine,** which had 30 to 43% of its time withheld from 90 s on. The chain's gateway sent only 70 to 110 MB/s from 60 s to 130, while the ports of its other two replicas had room.
+So the transfer did not move that machine's work, though its model does. We suspect that the slow node stayed one of the chain's two doors, and did not trace it. That comes first.
+
+**What stands between 97 s and 90** is as before: solving ends at 85 to 87 s, half of a backlog comes out in the last 22 s, and seven machines must each take two backlogs through a port of about 250 MB/s.
+The model gives 96 s if the gateway also feeds the second replica, and 92 s if its cache counts as a copy.
