@@ -221,7 +221,8 @@ def test_an_undelivered_period_is_refused(start_cluster):
     node, (good, cut) = cluster.office[0], cluster.substations
     cluster.wait_current(cut)
     cut.faults(mode="blackhole")
-    cluster.wait_for_state("s02", "silent")
+    # The state alone will not do: a replica that has just started is silent too.
+    wait_until(lambda: "silent" in [alarm["code"] for alarm in cluster.chain("s02")["alarms"]])
     stop = time.time_ns() // SECOND - 2
     cluster.wait_current(good)
 
