@@ -192,3 +192,16 @@ So the transfer did not move that machine's work, though its model does. We susp
 
 **What stands between 97 s and 90** is as before: solving ends at 85 to 87 s, half of a backlog comes out in the last 22 s, and seven machines must each take two backlogs through a port of about 250 MB/s.
 The model gives 96 s if the gateway also feeds the second replica, and 92 s if its cache counts as a copy.
+
+### Slow machines and a lost node
+
+The fourth and fifth runs had a fault each. All rows were equal in both.
+
+| | Current: half, 90%, last | Target | All replicas, last | Slowest 1% without `source` |
+|---|---|---|---|---|
+| Two office machines and one site are paused for 30% of the time | 95, 102, **106 s** | 100 s | 125 s | 327 ms |
+| One office node is killed at 60 s | 97, 105, **111 s** | 105 s | 140 s | 286 ms |
+
+The office refused no query in either. In the second, 13 queries got no answer at all; we take them to have been sent to the killed node, and did not check each.
+The two chains that lost a replica were current at 93 s, and raised `no_room_to_move`.
+Each case ran once, and the plain runs differ by 40 s, so these figures do not say what a fault costs.
